@@ -191,10 +191,31 @@ def test_a_quadrant_without_its_t_cells_leaves_those_of_the_partner_unmatched(ti
     assert get_matched_share(run, "rna", rna.labels == "T/NK") < 0.1
 
 
-def test_a_type_filter_without_a_minority_type_leaves_it_unmatched_at_the_partner(tissues, spleen):
+ABSENT_TYPE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a region matches the partner's cells of a type that it lacks"
+)
+REGION_AS_TYPES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a region that is given as types leaves half of the tumour unmatched"
+)
+
+
+@pytest.mark.parametrize(
+    "is_region", [pytest.param(False, marks=REGION_AS_TYPES), pytest.param(True, marks=ABSENT_TYPE)]
+)
+def test_a_quadrant_without_its_t_cells_leaves_only_those_of_the_partner_unmatched(tissues, breast, is_region):
+    """Release 0.4.0 met both limits in one run."""
+    protein, rna = breast
+    region = find_quadrant(protein, [False, False]) & (protein.labels != "T/NK")
+    run = match_tissues(protein, rna, tissues.read_links("mibi_breast"), is_region=is_region, protein=region)
+    assert get_matched_share(run, "rna", rna.labels == "T/NK") < 0.1
+    assert get_matched_share(run, "rna", rna.labels == "Tumour") > 0.9
+
+
+@pytest.mark.parametrize("is_region", [False, pytest.param(True, marks=ABSENT_TYPE)])
+def test_a_filter_without_a_minority_type_leaves_it_unmatched_at_the_partner(tissues, spleen, is_region):
     protein, rna = spleen
     region = find_quadrant(protein, [False, False]) & (protein.labels != "T")
-    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=region)
+    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), is_region=is_region, protein=region)
     assert get_matched_share(run, "rna", rna.labels == "T") < 0.25
 
 
@@ -245,6 +266,15 @@ def test_a_filter_on_myeloid_cells_finds_the_unknown_ones_of_the_partner(tissues
     assert compute_partner_shares(run, "protein", rna, is_myeloid[1])[is_permitted].mean() > 0.85
     assert compute_partner_shares(run, "protein", rna, ~is_myeloid[1])[is_myeloid[0]].mean() < 0.05
     assert get_matched_share(run, "protein", is_permitted & (protein.labels == "pDC")) > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the markers of some pDCs rule out the myeloid lineage")
+def test_a_filter_on_myeloid_cells_finds_partners_for_those_with_any_lineage_call(tissues, spleen):
+    """Release 0.4.0 met this limit."""
+    protein, rna = spleen
+    is_myeloid = [find_cells(tissue, "Mono", "Mph", "Neutro", "DC", "pDC") for tissue in spleen]
+    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=is_myeloid[0])
+    assert compute_partner_shares(run, "protein", rna, is_myeloid[1])[is_myeloid[0]].mean() > 0.85
 
 
 def test_a_missing_erythroid_lineage_leaves_the_unknown_dendritic_cells_matched(tissues, spleen):

@@ -218,15 +218,16 @@ def test_only_declared_progenitors_are_exempt_from_the_omitted_myeloid_cells(tis
     assert "myeloid" in rna.dataset.lineages.omitted
 
 
-def test_ambient_transcripts_do_not_stand_for_a_local_tumour(tissues):
-    protein = tissues.prepare_tissue("mibi_breast", "protein", TUMOUR, site_secret=b"1", mixes_lineages=False)
+@pytest.mark.parametrize("mixes_lineages", [False, True])
+def test_ambient_transcripts_do_not_stand_for_a_local_tumour(tissues, mixes_lineages):
+    protein = tissues.prepare_tissue("mibi_breast", "protein", TUMOUR, site_secret=b"1", mixes_lineages=mixes_lineages)
     rna = tissues.prepare_tissue(
         "mibi_dcis",
         "rna",
         TUMOUR,
         lambda cells: cells[np.random.default_rng(18).random(len(cells)) < 0.5],
         bytes([6]),
-        mixes_lineages=False,
+        mixes_lineages=mixes_lineages,
     )
     errors = compute_partner_shares(
         match_tissues(protein, rna), "protein", rna, ~np.isin(rna.labels, EPITHELIAL_LABELS)
