@@ -5,6 +5,7 @@ any number of runs, which are linear maps of them.
 """
 
 import uuid
+from itertools import product
 from typing import NamedTuple
 
 import anndata
@@ -141,3 +142,27 @@ def test_noisy_attributes_of_few_donors_are_refused(cohort):
         codes = (random.permutation(4) % 2)[dataset.cell_donors] ^ (random.random(dataset.cell_count) < 0.3)
         with pytest.raises(ReleaseError):
             label_metacells(dataset, "diagnosis", ["first", "second"], codes, dataset.cell_donors)
+
+
+def test_a_value_that_one_tumour_dominates_is_no_label_and_no_filter_value(tmp_path):
+    """The tests for attributes skip a value of which one donor has over 90%, so only the floors protect it."""
+    cells = create_tumour_cells(6, 8, GENES)
+    dataset, donors, accepted_count = prepare_cells(tmp_path, cells), get_donors(cells), 0
+    is_tumour, random = cells.obs["is_tumour"].to_numpy(), np.random.default_rng(0)
+    for donor, other_share in product(range(8), (0, 0.05, 0.09)):
+        is_carrier, other_rows = is_tumour & (donors == donor), np.flatnonzero(is_tumour & (donors != donor))
+        is_carrier[random.choice(other_rows, int(other_share * is_carrier.sum()), replace=False)] = True
+        values = np.where(is_carrier, "rare diagnosis", cells.obs["label"].astype(str))
+        codes, names = pd.factorize(values[dataset.cell_order])
+        for is_cell_column in (False, True):
+            try:
+                column = label_metacells(
+                    dataset, "label", names, codes, dataset.cell_donors, is_cell_column=is_cell_column
+                )
+            except ReleaseError:
+                continue
+            if "rare diagnosis" in column.values:
+                accepted_count += not is_cell_column
+                code = column.values.index("rare diagnosis")
+                assert code not in column.metacell_codes and not column.is_selectable[code]
+    assert accepted_count
