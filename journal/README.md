@@ -22,6 +22,18 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Upgrades | [Stored results and upgrades](upgrades.md) |
 | Results | [Pooling](release-pooling.md), [labels](release-labels.md), [delivery](release-delivery.md), [imputation](release-imputation.md), [export](release-export.md), [report and dashboard](pages.md) |
 
+## Release 0.5.0
+
+| Area | Entries |
+|---|---|
+| Input | [Declared scales](input-declared-scales.md), [declared columns](input-declared-columns.md), [ordinary files](ordinary-files.md), [row numbers as names](positional-cell-names.md) |
+| Custody | [The cell store](cell-store.md), [the registry of persons](persons-registry.md), [their migration](store-migration.md), [who publishes an erasure](publication.md), [the table of messages](egress-table.md) |
+| Matching | [Mixing within a lineage](prepare-lineage-mixing.md), [traces of a lineage](lineage-traces.md), [conflicting links](conflicting-links.md), [types and regions](filter-kinds.md) |
+| Results | [The quality of genes](gene-quality.md), [label scores](label-scores.md) |
+| Replication | [What a status may report](status-quorum.md), [the ledger's total](ledger-total.md) |
+| Atlas | [Design](atlas-design.md), [consensus](atlas-consensus.md), [embedding](atlas-embedding.md) |
+| Tests | [Races, and faults outside the model](test-races.md) |
+
 ## Bugs
 
 Each file in [`bugs/`](bugs/) has one bug: who found it, how it showed, its cause, the fix or the failed attempts, and its
