@@ -13,6 +13,8 @@ from fedmatch.datasets.sources.checks import EmptyDropletsError
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.panel import ColumnReport, PanelRequiredError
 from fedmatch.datasets.sources.scale import AmbiguousScaleError, infer_value_scale
+from fedmatch.datasets.store.changes import detect_changes
+from fedmatch.datasets.store.manifest import Origin
 from fedmatch.errors import InputError
 from fedmatch.links.channels import identify_channels
 from fedmatch.links.resolve import select_linkable_genes
@@ -90,7 +92,7 @@ def _list_links(markers: Sequence[str], marker_genes: dict[str, tuple[str, ...]]
 
 def inspect_source(path: Path, side: Side | None, options: SourceOptions) -> tuple[Inspection, list[ColumnReport]]:
     """Describe the source `path` and each of its columns."""
-    with open_source(path, side, options) as source:
+    with detect_changes(Origin(str(path), options)), open_source(path, side, options) as source:
         markers = source.feature_names if source.side == "protein" else ()
         links = _list_links(markers, options.get_marker_genes())
         value_scale: ValueScale | Literal["ambiguous"]

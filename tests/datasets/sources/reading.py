@@ -3,6 +3,7 @@ import numpy as np
 from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.samples import collect_samples
+from fedmatch.site.migration.stored_sources import open_stored_source
 
 
 def read_dense(source, block_size=7):
@@ -25,4 +26,4 @@ def read_contents(path, side=None, **options):
 
 def open_files(paths, side="protein", stored=None, **options):
     path, samples = collect_samples(paths)
-    return open_source(path, side, SourceOptions(samples=samples, **options), stored=stored)
+    return open_stored_source(path, side, SourceOptions(samples=samples, **options), stored)

@@ -6,7 +6,7 @@ import pytest
 
 from fedmatch.datasets.sources.base import Exclusion, SourceOptions
 from fedmatch.datasets.sources.formats import list_source_files, open_source
-from fedmatch.errors import InputError, UnavailableError
+from fedmatch.errors import InputError
 from tests.datasets.sources.reading import open_files, read_contents
 from tests.datasets.sources.writing import write_matrix_market
 
@@ -90,11 +90,3 @@ def test_cells_of_several_files_have_their_prefixes(tmp_path, table_path):
     pd.DataFrame({"donor": range(6)}, names).to_csv(table_path)
     with open_files([write_cells(tmp_path / name) for name in "ab"], "rna", cell_metadata=str(table_path)) as source:
         assert list(source.read_column("donor")) == list("345012")
-
-
-def test_table_that_changes_during_the_read_is_detected(tmp_path, table_path):
-    TABLE.to_csv(table_path)
-    with open_files([tmp_path], "rna", cell_metadata=str(table_path)) as source:
-        TABLE[1:].to_csv(table_path)
-        with pytest.raises(UnavailableError, match="changed while"):
-            source.get_interpretation()

@@ -2,7 +2,6 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import numpy as np
 import pandas as pd
@@ -10,7 +9,7 @@ import pytest
 
 from fedmatch.datasets.sources.base import PanelRow
 from fedmatch.datasets.sources.panel import read_panel, write_panel
-from fedmatch.errors import InputError, UnavailableError
+from fedmatch.errors import InputError
 from tests.datasets.sources.reading import open_files, read_dense
 from tests.datasets.sources.writing import (
     CELL_COUNT,
@@ -181,18 +180,3 @@ def test_few_hdf5_files_are_open_at_a_time(tmp_path):
         assert len(source.read_cell_names()) == CELL_COUNT
         assert count_descriptors() < initial_count + len(paths) / 2
     write_h5ad(tmp_path, create_anndata(VALUES), paths[-1].name)  # HDF5 refuses to truncate an open file.
-
-
-@pytest.mark.parametrize("suffix", ["h5ad", "fcs", "csv"])
-def test_file_that_is_replaced_between_reads_is_detected(tmp_path, suffix):
-    def write_file(stem, values):
-        if suffix == "h5ad":
-            return write_h5ad(tmp_path, create_anndata(values), f"{stem}.h5ad")
-        return (write_fcs if suffix == "fcs" else write_table)(tmp_path, values, name=f"{stem}.{suffix}")
-
-    paths = [write_file(index, VALUES) for index in range(10)]
-    os.utime(paths[0], (1, 1))
-    with suppress(UnavailableError), open_files(paths) as source:  # Closing checks HDF5 files again.
-        write_file("new", 2 * VALUES).replace(paths[0])
-        with pytest.raises(UnavailableError, match="changed while it was being read"):
-            source.read_rows(0, 5) if suffix == "h5ad" else source.get_interpretation()

@@ -1,16 +1,13 @@
 """The expected features and columns are those that the reader of format version 1 selected."""
 
-from functools import partial
-
 import anndata
 import numpy as np
 import pyarrow as pa
 import pytest
 
-from fedmatch.datasets.sources.base import StoredNames
-from fedmatch.datasets.sources.formats import open_source
+from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.errors import InputError
-from fedmatch.site.migration.version_1 import classify_stored_columns
+from fedmatch.site.migration.stored_sources import SourceV1
 from tests.datasets.sources.reading import read_dense
 from tests.datasets.sources.writing import CELL_COUNT, MARKERS, draw_intensities, write_fcs, write_table
 
@@ -18,13 +15,8 @@ CELL_NAMES = pa.array([f"old-{index}" for index in range(CELL_COUNT)])
 MEDIANS = [f"{marker}_intensity_median" for marker in MARKERS]
 
 
-def create_stored_names(linkable_features):
-    return StoredNames(partial(classify_stored_columns, linkable_features=linkable_features), CELL_NAMES)
-
-
 def assert_columns_are_read(path, side, features, expected):
-    stored = create_stored_names(features if side == "protein" else ())
-    with open_source(path, side, stored=stored) as source:
+    with SourceV1(path, side, SourceOptions(), features if side == "protein" else (), CELL_NAMES) as source:
         assert list(source.feature_names) == features
         np.testing.assert_allclose(read_dense(source, 100), expected, rtol=1e-6)
         assert source.read_cell_names() == CELL_NAMES
@@ -55,7 +47,7 @@ def test_x_is_read_although_raw_has_more_genes(tmp_path):
 def test_missing_feature_is_reported(tmp_path):
     path = write_table(tmp_path, draw_intensities(MARKERS))
     with pytest.raises(InputError, match="no longer has the features"):
-        open_source(path, "protein", stored=create_stored_names(("CD3", "CD20")))
+        SourceV1(path, "protein", SourceOptions(), ("CD3", "CD20"), CELL_NAMES)
 
 
 def test_markers_added_to_the_table_later_have_no_effect(tmp_path):

@@ -4,7 +4,7 @@ import hashlib
 import shutil
 import tempfile
 from collections.abc import Callable
-from contextlib import nullcontext, suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -52,10 +52,12 @@ from fedmatch.datasets.preparation.scan import SourceScan, encode_cell_names, sc
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.preparation.zero_levels import remove_zero_levels
 from fedmatch.datasets.prepared import Description, PreparedDataset, load_dataset, write_array, write_manifest
-from fedmatch.datasets.sources.base import CellSource, Interpretation, ValueScale
+from fedmatch.datasets.sources.base import CellSource, ValueScale
 from fedmatch.datasets.sources.file_source import FileSource
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.scale import determine_value_scale
+from fedmatch.datasets.store.changes import detect_changes
+from fedmatch.datasets.store.manifest import Origin
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import select_linkable_genes
 from fedmatch.numerics.derived import SourceArrays, derive_arrays
@@ -76,26 +78,26 @@ def prepare_dataset(
     thread_count: int,
     report_progress: Callable[[str, float], None] | None = None,
     linkable_features: tuple[str, ...] | None = None,
-    interpretation: Interpretation | None = None,
     site_secret: bytes | None = None,
     expected_digest: str | None = None,
     inferred_scale: ValueScale | None = None,
 ) -> PreparedDataset:
     """Prepare a path or an open source. `output_directory` must not exist; it appears atomically and durably.
 
-    `linkable_features` replaces the lookup in the installed link table, and `interpretation` the readers' rules, to
-    reproduce an earlier dataset. `inferred_scale` likewise replaces the inference of the value scale.
+    `linkable_features` replaces the lookup in the installed link table, to reproduce an earlier dataset.
+    `inferred_scale` likewise replaces the inference of the value scale.
     `site_secret` keys the noise under a donor floor. None derives the key from the cells, so the noise of overlapping
     datasets could be averaged out. If the dataset lacks `expected_digest`, it gets an earlier release's rules.
     """
     options.check_limits()
     if output_directory.exists():
         raise InputError(f"the output directory {output_directory} already exists")
-    with (
-        open_source(cells, options.side, options.source, stored=interpretation, value_scale=options.value_scale)
-        if isinstance(cells, Path)
-        else nullcontext(cells)
-    ) as source:
+    with ExitStack() as stack:
+        if isinstance(source := cells, Path):
+            stack.enter_context(detect_changes(Origin(str(source), options.source)))
+            source = stack.enter_context(
+                open_source(source, options.side, options.source, value_scale=options.value_scale)
+            )
         create_directory(output_directory.parent)
         directory = Path(tempfile.mkdtemp(".tmp", f".{output_directory.name}.", output_directory.parent))
         inherit_owner(directory)
@@ -105,14 +107,14 @@ def prepare_dataset(
             resolved = msgspec.structs.replace(
                 options,
                 value_scale=options.value_scale or inferred_scale,
-                is_uncorrected=options.is_uncorrected or interpretation is not None or expected_digest is not None,
+                is_uncorrected=options.is_uncorrected or expected_digest is not None,
             )
             write_arrays = partial(
                 _write_arrays, source, directory, resolved, linkable_indices, site_secret, expected_digest, workers
             )
             description, secret = _select_rules(write_arrays, expected_digest)
-            if isinstance(source, FileSource):
-                interpretation = interpretation or source.get_interpretation()
+            interpretation = source.get_interpretation() if isinstance(source, FileSource) else None
+            stack.close()  # Raises if the source has changed.
             source_path = cells.absolute() if isinstance(cells, Path) else Path()
             write_manifest(directory, description, secret, source_path, options, interpretation)
             directory.rename(output_directory)

@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -59,8 +59,6 @@ _SIDE_KEYS = {
 _DERIVED_TABLE = re.compile(r"activit|atac|score|predict|imput", re.IGNORECASE)
 _RESULT_KEY = "match_imputed"
 """The partner's genes in an annotated object. Their symbols are the names of known markers too."""
-_MISSING_TEXTS = ("nan", "<NA>")
-"""The missing values of release 0.4.0. `mask_missing_values` knows more."""
 _UNPROCESSED_KEY = re.compile(r"(protein|prot|adt)(_expression|_counts)?", re.IGNORECASE)
 
 
@@ -88,17 +86,13 @@ def _convert_to_categorical(values: Any) -> pd.Categorical:
     return pd.Categorical(values)
 
 
-class _Frame:
+class Frame:
     """A data frame that is stored as a group of columns, which are read on demand."""
 
-    def __init__(self, open_group: Callable[[], Any], reads_factors: bool) -> None:
+    def __init__(self, open_group: Callable[[], Any]) -> None:
         self._open_group, group = open_group, open_group()
-        # anndata 0.7 links codes to their categories by an attribute, which SeuratDisk does not write.
-        self._factor_names = {
-            name
-            for name in (group["__categories"] if "__categories" in group else ())
-            if name in group and (reads_factors or "categories" in group[name].attrs)
-        }
+        # anndata 0.7 links codes to their categories by an attribute, but SeuratDisk only by their name.
+        self.factor_names = {name for name in group.get("__categories", ()) if name in group}
         self._index_name = _decode_text(np.ravel(group.attrs.get("_index", "_index"))[0])
         order = group.attrs.get("column-order", [key for key in group if key not in (self._index_name, "__categories")])
         self.listed_names = tuple(map(_decode_text, np.ravel(order)))
@@ -125,7 +119,7 @@ class _Frame:
         arrays = (
             [element[key] for key in ("categories", "values") if key in element] if _is_group(element) else [element]
         )
-        return name in self._factor_names or any(_is_group(array) or array.dtype.kind in "SOUT" for array in arrays)
+        return name in self.factor_names or any(_is_group(array) or array.dtype.kind in "SOUT" for array in arrays)
 
     def read_index(self, max_count: int | None) -> Any:
         return self._read_element(self._open_group()[self._index_name], max_count)
@@ -133,7 +127,7 @@ class _Frame:
     def read_column(self, name: str | None = None) -> Any:
         """Return the column `name`, or the index."""
         element = self._open_group()[name or self._index_name]
-        if name in self._factor_names:
+        if name in self.factor_names:
             categories = self._read_element(self._open_group()[f"__categories/{name}"])
             return pd.Categorical.from_codes(np.maximum(element[:], -1), categories)  # R's missing code is -2**31.
         return self._read_element(element)
@@ -143,7 +137,7 @@ class _Frame:
         group = self._open_group()
         element = group[name]
         arrays = {key: element[key] for key in element} if _is_group(element) else {"values": element}
-        if name in self._factor_names:
+        if name in self.factor_names:
             arrays["categories"] = group[f"__categories/{name}"]
         has_one_category = "categories" in arrays and arrays["categories"].shape[0] == 1
         is_masked = "mask" in arrays and bool(arrays["mask"][:].all())
@@ -151,7 +145,7 @@ class _Frame:
             check_chunks(store_path, array, may_be_constant=has_one_category or is_masked or array.dtype == bool)
 
 
-class _LoadedFrame(_Frame):
+class _LoadedFrame(Frame):
     def __init__(self, frame: pd.DataFrame) -> None:
         self._frame, self.names = frame, tuple(frame.columns)
         self.listed_names = self.names
@@ -181,17 +175,18 @@ def _get_shape(element: Any) -> tuple[int, ...]:
 
 class AnnDataFile(MatrixFile):
     format_name = "h5ad"
+    _missing_names: Collection[str] = MISSING_VALUES
 
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
         self._store: Any = None
-        self.is_reopened = path.is_dir()
         if path.is_dir():
             # Consolidated metadata can be outdated, and fails for columns whose names differ only in letter case.
             settings: dict[str, Any] = {} if zarr.__version__.startswith("2.") else {"use_consolidated": False}
             self.format_name, self._store = "Zarr", zarr.open_group(path, mode="r", **settings)
+        self._checks_chunks = path.is_dir() and not context.options.accept_missing_chunks
         self._table_key = ""
-        self._shared_obs: _Frame | None = None
+        self._shared_obs: Frame | None = None
         layer = self._select_object(context.options.layer)
         if "obs" not in self._group or "var" not in self._group:
             raise InputError("it is not an AnnData file: it has no obs and var")
@@ -217,11 +212,6 @@ class AnnDataFile(MatrixFile):
     def _group(self) -> Any:
         return self._root[self._table_key] if self._table_key else self._root
 
-    @property
-    def _checks_chunks(self) -> bool:
-        is_accepted = self.context.options.accept_missing_chunks or not self.context.has_current_rules
-        return self._store is not None and not is_accepted
-
     def _check_chunks(self) -> None:
         element = self._group[self._matrix_key]
         arrays = [element[name] for name in ("data", "indices", "indptr") if _is_group(element) and name in element]
@@ -234,7 +224,7 @@ class AnnDataFile(MatrixFile):
                     f"it lacks the listed columns {list_names(names)}, as after an interrupted copy; copy it again"
                 )
 
-    def _read_strings(self, variables: _Frame, name: str | None = None) -> list[str]:
+    def _read_strings(self, variables: Frame, name: str | None = None) -> list[str]:
         values = variables.read_column(name)
         # Numbers give no feature a name or a type.
         if name and self._checks_chunks and values.dtype.kind not in "biuf":
@@ -252,20 +242,22 @@ class AnnDataFile(MatrixFile):
             name, rest = self._choose("table", lambda: self._select_table(names)), layer or ""
         self._table_key = self.details["table"] = f"{container}/{name}"
         if container == "mod" and "obs" in self._root:
-            self.format_name, self._shared_obs = "MuData", _Frame(lambda: self._root["obs"], reads_factors=True)
+            self.format_name, self._shared_obs = "MuData", Frame(lambda: self._root["obs"])
         return rest or None
 
     def _select_table(self, names: list[str]) -> str:
         matches = [name for name in names if _SIDE_KEYS[self.context.side or "rna"].match(name)]
-        is_derived = not self.context.is_legacy and any(map(_DERIVED_TABLE.search, matches))
-        if len(names) > 1 and (len(matches) != 1 or is_derived):
+        if len(names) > 1 and (len(matches) != 1 or self._is_derived(matches[0])):
             raise InputError(f"it holds several tables; select one with --layer NAME: {list_names(names)}")
         return (matches or names)[0]
 
-    def _open_frame(self, key: str) -> _Frame:
-        return _Frame(lambda: self._group[key], self.context.has_current_rules)
+    def _is_derived(self, table_name: str) -> bool:
+        return _DERIVED_TABLE.search(table_name) is not None
 
-    def _read_frames(self) -> dict[str, _Frame]:
+    def _open_frame(self, key: str) -> Frame:
+        return Frame(lambda: self._group[key])
+
+    def _read_frames(self) -> dict[str, Frame]:
         """Open obs, and return the variables of X and of raw.X."""
         self._spatial = None
         if _is_group(self._group["obs"]):
@@ -279,7 +271,7 @@ class AnnDataFile(MatrixFile):
         keys = {"X": "var", "raw": "raw.var"}
         return {name: self._read_records(key) for name, key in keys.items() if key in self._group}
 
-    def _read_records(self, key: str) -> _Frame:
+    def _read_records(self, key: str) -> Frame:
         """Return the record array `key`. Its first field is the index, and uns has the categories of its codes."""
         records, columns = self._group[key][:], {}
         for name in records.dtype.names:
@@ -302,7 +294,7 @@ class AnnDataFile(MatrixFile):
             bool(_SIDE_KEYS["protein"].match(key)) or are_markers(self._get_obsm_columns(key))
         )
 
-    def _has_only_genes(self, variables: _Frame, protein_keys: list[str]) -> bool:
+    def _has_only_genes(self, variables: Frame, protein_keys: list[str]) -> bool:
         if "protein" in map(get_feature_side, self._read_types(variables)):
             return False
         if variables.count_rows() > MAX_USUAL_PANEL_SIZE:
@@ -311,10 +303,10 @@ class AnnDataFile(MatrixFile):
         # A table with the features of X is another transformation of X.
         return may_be_genes(names) and not any(set(names) <= set(self._get_obsm_columns(key)) for key in protein_keys)
 
-    def _has_more_genes(self, variables: _Frame, other: _Frame) -> bool:
+    def _has_more_genes(self, variables: Frame, other: Frame) -> bool:
         """Genes that have only numbers do not count."""
 
-        def is_named(frame: _Frame) -> bool:
+        def is_named(frame: Frame) -> bool:
             return not all(map(str.isdigit, self._read_strings(frame, self._select_name_column(frame, False) or None)))
 
         return variables.count_rows() > other.count_rows() and (is_named(variables) or not is_named(other))
@@ -323,7 +315,7 @@ class AnnDataFile(MatrixFile):
         keys = {"X": "X", "raw": "raw.X" if "raw.X" in self._group else "raw/X"}
         keys = {name: key for name, key in keys.items() if key in self._group and name in self._variables}
         protein_keys = list(filter(self._holds_proteins, self._list_elements("obsm")))
-        if layer is None and not self.context.is_version_1:
+        if layer is None:
             variables = self._variables["X"]
             if self.context.side != "protein":
                 # X often keeps only the variable genes, and most linked genes are not among them.
@@ -348,7 +340,7 @@ class AnnDataFile(MatrixFile):
             raise InputError(f"it has no {missing}; available layers: {list_names(layers)}")
         return keys[layer or "X"]
 
-    def _get_obsm_frame(self, key: str) -> _Frame | None:
+    def _get_obsm_frame(self, key: str) -> Frame | None:
         element = self._group[key]
         return self._open_frame(key) if _is_group(element) and "indptr" not in element else None
 
@@ -360,19 +352,19 @@ class AnnDataFile(MatrixFile):
             raise InputError(f"{self._matrix_key} has no column names; store it as a data frame")
         return list(map(_decode_text, read_elem(self._group["uns"][keys[0]])))
 
-    def _read_types(self, variables: _Frame) -> list[str]:
-        def declares_types(name: str) -> bool:
-            if TYPE_HEADER.fullmatch(name):
-                return is_type_column(name, set(self._read_strings(variables, name)))
-            is_candidate = self.context.has_current_rules and variables.is_text(name)
-            return is_candidate and is_type_column(name, set(map(str, variables.read_column(name).tolist())))
+    def _declares_types(self, variables: Frame, name: str) -> bool:
+        if TYPE_HEADER.fullmatch(name):
+            return is_type_column(name, set(self._read_strings(variables, name)))
+        return variables.is_text(name) and is_type_column(name, set(map(str, variables.read_column(name).tolist())))
 
-        columns = [self._read_strings(variables, name) for name in filter(declares_types, variables.names)]
-        columns = columns if "feature_types" in variables.names or not self.context.is_version_1 else []
+    def _read_types(self, variables: Frame) -> list[str]:
+        columns = [
+            self._read_strings(variables, name) for name in variables.names if self._declares_types(variables, name)
+        ]
         if columns:
             ids = self._read_strings(variables, "gene_ids" if "gene_ids" in variables.names else None)
             return list(map(correct_type, merge_types(columns, len(ids)), ids, self._read_strings(variables)))
-        if variables is self._variables["X"] or self.context.is_legacy:
+        if variables is self._variables["X"]:
             return [""] * variables.count_rows()
         return self._derive_raw_types(self._read_strings(variables))
 
@@ -391,7 +383,7 @@ class AnnDataFile(MatrixFile):
             )
         return [types.get(name, GENE_TYPE if types else "") for name in names]
 
-    def _select_name_column(self, variables: _Frame, is_panel: bool) -> str:
+    def _select_name_column(self, variables: Frame, is_panel: bool) -> str:
         """Return the column with the features' names if the index holds ids, numbers or detectors, and else ""."""
         index = self._read_strings(variables)
         columns = {column.lower().replace(" ", "_"): column for column in variables.names}
@@ -415,15 +407,14 @@ class AnnDataFile(MatrixFile):
                 return best_column
         return max(marker_scores, key=marker_scores.__getitem__, default="")
 
-    def _describe_variables(self, variables: _Frame) -> list[Column]:
+    def _describe_variables(self, variables: Frame) -> list[Column]:
         keys, types = self._read_strings(variables), self._read_types(variables)
-        is_panel = self.context.side != "rna" and len(keys) <= MAX_USUAL_PANEL_SIZE and not self.context.is_version_1
+        is_panel = self.context.side != "rna" and len(keys) <= MAX_USUAL_PANEL_SIZE
         column = self._choose("names", lambda: self._select_name_column(variables, is_panel))
         if not column:
             return [Column(key, feature_type=feature_type) for key, feature_type in zip(keys, types, strict=True)]
         self.details["feature names"] = f"var[{column!r}]"
-        missing_names = MISSING_VALUES if self.context.has_current_rules else ("",)
-        names = ["" if name in missing_names else name.strip() for name in self._read_strings(variables, column)]
+        names = ["" if name in self._missing_names else name.strip() for name in self._read_strings(variables, column)]
         return [
             Column(name or key, detector=key if is_panel else "", feature_type=feature_type)
             for key, name, feature_type in zip(keys, names, types, strict=True)
@@ -474,7 +465,7 @@ class AnnDataFile(MatrixFile):
         names = pa.array(self._obs.read_index(max_count), from_pandas=True).cast(pa.string())
         return names.combine_chunks() if isinstance(names, pa.ChunkedArray) else names
 
-    def _find_shared_rows(self, shared_obs: _Frame) -> Array:
+    def _find_shared_rows(self, shared_obs: Frame) -> Array:
         """Return the row of each cell in the global obs of a MuData file, or -1."""
         shared_names, names = pd.Index(shared_obs.read_column()), pd.Index(self._obs.read_column())
         if shared_names.is_unique:
@@ -488,22 +479,18 @@ class AnnDataFile(MatrixFile):
             raise InputError(f"its cell names repeat, and it has no {key} that relates them to the global obs")
         return np.arange(len(names))
 
-    def _read_checked_column(self, frame: _Frame, name: str) -> Any:
+    def _read_checked_column(self, frame: Frame, name: str) -> Any:
         if self._checks_chunks:
             frame.check_chunks(self.path, name)
         return frame.read_column(name)
 
     def read_annotation(self, name: str) -> pd.Categorical:
         if name in self._obs.names or self._shared_obs is None:
-            column = _convert_to_categorical(self._read_checked_column(self._obs, name))
-        else:
-            rows = self._find_shared_rows(self._shared_obs)
-            values = self._read_checked_column(self._shared_obs, name)
-            column = _convert_to_categorical(values).take(rows, allow_fill=True)
-        missing_texts = [] if self.context.is_legacy else [text for text in _MISSING_TEXTS if text in column.categories]
-        return column.set_categories(column.categories.drop(missing_texts)) if missing_texts else column
+            return _convert_to_categorical(self._read_checked_column(self._obs, name))
+        values = self._read_checked_column(self._shared_obs, name)
+        return _convert_to_categorical(values).take(self._find_shared_rows(self._shared_obs), allow_fill=True)
 
-    def _read_frame_coordinates(self, frame: _Frame) -> Array | None:
+    def _read_frame_coordinates(self, frame: Frame) -> Array | None:
         axes = [[frame.names[index] for index in axis] for axis in find_coordinate_columns(frame.names)]
         columns = [[np.asarray(self._read_checked_column(frame, name)) for name in axis] for axis in axes]
         if not axes or any(values.dtype.kind not in "iuf" for axis in columns for values in axis):
@@ -531,9 +518,12 @@ class AnnDataFile(MatrixFile):
             except (IndexError, ValueError) as error:
                 raise InputError(f"{key} does not hold the numbers x and y for each cell") from error
         coordinates = self._read_frame_coordinates(self._obs)
-        attributes = self._group.attrs
-        if coordinates is None and attributes.get("region_key") and self._table_key and self.context.has_current_rules:
-            keys = (pd.Series(self._read_checked_column(self._obs, attributes[key])) for key in _SHAPE_KEYS)
-            if (coordinates := read_shape_centroids(self.path, self._root, *keys)) is not None:
-                self.details["coordinates"] = "centroids of the shapes"
+        return self._read_shape_coordinates() if coordinates is None else coordinates
+
+    def _read_shape_coordinates(self) -> Array | None:
+        if not (self._table_key and self._group.attrs.get("region_key")):
+            return None
+        keys = (pd.Series(self._read_checked_column(self._obs, self._group.attrs[key])) for key in _SHAPE_KEYS)
+        if (coordinates := read_shape_centroids(self.path, self._root, *keys)) is not None:
+            self.details["coordinates"] = "centroids of the shapes"
         return coordinates

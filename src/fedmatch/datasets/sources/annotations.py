@@ -85,21 +85,11 @@ def may_respell(files: Sequence[pa.Array]) -> bool:
     return has_integer and any(pc.all(match_values(file, _FLOAT.pattern)).as_py() for file in files)
 
 
-def check_legacy_spellings(name: str, parts: Sequence[pd.Categorical]) -> None:
-    """Raise InputError if release 0.3.0 split a value of the column `name`, because `parts` spell it differently."""
-    originals = [list(part.remove_unused_categories().categories.astype(str)) for part in parts]
-    if len(set().union(*_unify_spellings(originals))) < len(set().union(*originals)):
-        raise InputError(
-            f"the files spell the values of column {name!r} differently, as 1 and 1.0, and the version that "
-            "prepared the dataset took those for different values; prepare it again"
-        )
-
-
-def concatenate_annotations(parts: Sequence[pd.Categorical], is_legacy: bool) -> pd.Categorical:
-    """Return one column of several files as sorted text. With `is_legacy`, no value is respelled."""
+def concatenate_annotations(parts: Sequence[pd.Categorical], *, unifies_spellings: bool = True) -> pd.Categorical:
+    """Return one column of several files as sorted text."""
     parts = [part.remove_unused_categories() for part in parts]
     originals = [list(part.categories.astype(str)) for part in parts]
-    spellings = originals if is_legacy else _unify_spellings(originals)
+    spellings = _unify_spellings(originals) if unifies_spellings else originals
     categories = pd.Index(sorted(set().union(*spellings)), dtype=object)
     codes = [
         np.append(categories.get_indexer(values), -1).astype(np.int32)[part.codes]
@@ -119,17 +109,15 @@ def find_categories(column: pd.Categorical, value: str, *, ignores_case: bool) -
     return [code for code, item in enumerate(column.categories) if normalize(_normalize_number(item)) == expected]
 
 
-def find_excluded_codes(
-    column: pd.Categorical, exclusion: Exclusion, is_legacy: bool, *, allows_absent: bool
-) -> list[int]:
+def find_excluded_codes(column: pd.Categorical, exclusion: Exclusion, *, allows_absent: bool) -> list[int]:
     """Return the codes of `exclusion.values`. Letter case is ignored only if no category has the given one."""
     codes, unknown_values = [], []
     for value in exclusion.values:
-        matches = find_categories(column, value, ignores_case=is_legacy or exclusion.is_withdrawal)
+        matches = find_categories(column, value, ignores_case=False)
         matches = matches or find_categories(column, value, ignores_case=True)
         if not matches and value.casefold() in map(str.casefold, _MISSING_TEXTS) and column.isna().any():
             matches = [-1]
-        if not matches and not (allows_absent or exclusion.is_withdrawal):
+        if not matches and not allows_absent:
             unknown_values.append(value)
         codes += matches
     if unknown_values:

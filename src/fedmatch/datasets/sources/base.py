@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import ExitStack
-from typing import TYPE_CHECKING, Literal, NamedTuple, Self
+from typing import TYPE_CHECKING, Literal, Self
 
 import msgspec
 
@@ -15,8 +15,6 @@ if TYPE_CHECKING:
     from scipy.sparse import csr_array
 
     from fedmatch.arrays import Array
-    from fedmatch.datasets.sources.cell_file import CellFile
-    from fedmatch.datasets.sources.markers import Assignment
     from fedmatch.protocol.spec import Side
 
 
@@ -42,7 +40,7 @@ class Exclusion(msgspec.Struct, frozen=True):
     column: str
     values: tuple[str, ...]
     is_withdrawal: bool = False
-    """Whether the values are withdrawn donors, whose rows the steward may since have deleted."""
+    """Whether an earlier release added it for withdrawn donors. Only the migration reads such an exclusion."""
 
 
 class Sample(msgspec.Struct, frozen=True):
@@ -108,22 +106,10 @@ class Interpretation(ColumnRoles, frozen=True, omit_defaults=True):
     warnings: tuple[str, ...] = ()
     """What the user might expect to be read, and is not."""
 
-    @property
-    def is_legacy(self) -> bool:
-        """Whether release 0.3.0 or an earlier one wrote it, for the union of all files' columns."""
-        return not self.header_indices
-
     def select_files(self, indices: Sequence[int]) -> Interpretation:
         choices = tuple(self.file_choices[index] for index in indices)
         headers = self.header_indices and tuple(self.header_indices[index] for index in indices)
         return msgspec.structs.replace(self, file_choices=choices, header_indices=headers)
-
-
-class StoredNames(NamedTuple):
-    """The names in a dataset of format version 1, whose source was read by other rules."""
-
-    classify_columns: Callable[[CellFile, Side], list[Assignment]]
-    cell_names: pa.Array
 
 
 class CellSource(ABC):

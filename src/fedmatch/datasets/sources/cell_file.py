@@ -22,10 +22,10 @@ from fedmatch.datasets.sources.matrices import (
     read_blocks,
     sample_blocks,
 )
-from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
 
 CURRENT_RULES = {"rules": "0.5"}
+"""The choice that distinguishes an interpretation from those which only the migration can read."""
 _SAMPLE_BLOCK_SIZE = 256
 _MAX_LISTED_NAMES = 10
 _MAX_FLOAT32_INTEGER = 2**24
@@ -55,21 +55,12 @@ class Column(NamedTuple):
 class ReadContext(NamedTuple):
     side: Side | None
     options: SourceOptions
-    is_version_1: bool
-    """Select the matrix and its names as for datasets of format version 1."""
-    is_legacy: bool
-    """Read the cells and values that release 0.3.0 read, to reproduce a dataset that it or an earlier one prepared."""
     hdf5_pool: Hdf5Pool
     temporary_arrays: TemporaryArrays
     choices: dict[str, str]
     """The decisions of `CellFile._choose` for one file; those of a stored dataset are present from the start."""
     value_scale: ValueScale | None
     """The scale that the user has stated."""
-
-    @property
-    def has_current_rules(self) -> bool:
-        """False to read the annotations and coordinates that release 0.4.0 read, for a dataset that it prepared."""
-        return CURRENT_RULES.items() <= self.choices.items()
 
 
 def list_names(names: Iterable[object]) -> str:
@@ -102,8 +93,6 @@ class CellFile(ABC):
     format_name: str
     is_table = False
     """Whether the format keeps features and annotations in the same kind of column."""
-    is_reopened = True
-    """Whether each read opens `path` again. The HDF5 pool checks its own files, and a Matrix Market one is copied."""
     has_log_metadata = False
     columns: list[Column]
     annotation_names: tuple[str, ...] = ()
@@ -189,12 +178,10 @@ class MatrixFile(CellFile):
         if (np.abs(values) >= _MAX_FLOAT32_INTEGER).any():
             exact_values = self._read_column(self._open_matrix(np.float64), index)
             present = exact_values[~np.isnan(exact_values)]
-            are_integers = np.abs(present).max() < 2**63 and np.array_equal(present, np.rint(present))
-            if are_integers and not self.context.is_legacy:
-                return pa.array(exact_values, from_pandas=True).cast(pa.int64()).cast(pa.string())
-            if are_integers and not np.array_equal(values, exact_values, equal_nan=True):
-                raise InputError(
-                    f"the version that prepared the dataset rounded the integers of column "
-                    f"{self.columns[index].name!r} to 24 bits; prepare it again"
-                )
+            if np.abs(present).max() < 2**63 and np.array_equal(present, np.rint(present)):
+                return self._format_integers(index, exact_values)
         return pa.array(values, from_pandas=True).cast(pa.string())
+
+    def _format_integers(self, index: int, values: Array) -> pa.Array:
+        """`values` are those of the column `index`, and too large for float32."""
+        return pa.array(values, from_pandas=True).cast(pa.int64()).cast(pa.string())

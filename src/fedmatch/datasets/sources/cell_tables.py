@@ -67,8 +67,6 @@ class CellTable(CellFile):
 
     def _describe_index(self, levels: list[int], sample: Sequence[Sequence[str]]) -> None:
         """Mark the columns `levels`, which hold the index of a data frame. `sample` has each column's first values."""
-        if self.context.is_legacy:
-            return
         labels = list(zip(*(sample[index] for index in levels), strict=False))
         for index in levels:
             content = "index" if len(levels) > 1 else self.columns[index].content
@@ -128,7 +126,7 @@ class CellTable(CellFile):
         self._loaded = {index: pa.chunked_array(parts, types[index]).combine_chunks() for index, parts in kept.items()}
         if id_index is not None and matrix.row_count:
             _check_ids(self._loaded[id_index])
-        if not self._is_cell.all() and not self.context.is_legacy:
+        if not self._is_cell.all():
             self._check_skipped_rows()
         return matrix
 
@@ -148,8 +146,6 @@ class CellTable(CellFile):
 
     def get_row_numbers(self, row_count: int) -> Array:
         """A row of empty fields is no cell, but it has a number in a data frame or a spreadsheet."""
-        if self.context.is_legacy:
-            return np.arange(row_count)
         if not self._is_cell[:row_count].all():
             self.warnings.append("rows without any value are left out; they count in the other cells' row numbers")
         return np.flatnonzero(self._is_cell)
@@ -374,10 +370,7 @@ class TextTable(CellTable):
             return names
         if any(row[-1] for row in rows):
             return ["", *names]
-        is_last = (
-            self.context.is_legacy
-            or self._choose("unnamed field", lambda: _locate_unnamed_field(self.path, layout)) == "last"
-        )
+        is_last = self._choose("unnamed field", lambda: _locate_unnamed_field(self.path, layout)) == "last"
         return [*names, ""] if is_last else ["", *names]
 
     def _get_decimal_mark(self, numeric_indices: list[int]) -> str:
@@ -426,10 +419,10 @@ class TextTable(CellTable):
     def _clean_text(self, values: pa.Array) -> pa.Array:
         if values.type != pa.string():
             return values
-        if self.context.has_current_rules:
-            # Arrow keeps the quotes of a field that starts with a space.
-            values = pc.replace_substring_regex(values, r'^[ \t]+"(.*)"\s*$', r"\1")
-            values = pc.utf8_trim(pc.replace_substring(values, NO_BREAK_SPACE, " "), " \t")
-        else:
-            values = pc.utf8_trim(values, f' \t"{NO_BREAK_SPACE}')
+        values = self._trim_text(values)
         return pc.if_else(pc.is_in(values, pa.array(MISSING_VALUES)), None, values)
+
+    def _trim_text(self, values: pa.Array) -> pa.Array:
+        """Arrow keeps the quotes of a field that starts with a space."""
+        values = pc.replace_substring_regex(values, r'^[ \t]+"(.*)"\s*$', r"\1")
+        return pc.utf8_trim(pc.replace_substring(values, NO_BREAK_SPACE, " "), " \t")

@@ -140,22 +140,18 @@ class FcsFile(MatrixFile):
 
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
-        if not context.is_legacy:
-            check_delimiters(path)
-        keywords = read_keywords(path, includes_supplement=not context.is_version_1)
+        keywords = self._read_keywords()
         if int(keywords.get("nextdata", 0)):
             raise InputError("it holds several data sets; export each to its own file")
         if keywords.get("mode", "L").strip().upper() != "L":
             raise InputError("it holds histograms instead of a list of events")
         self._events = _EventMatrix(path, keywords)
-        if not context.is_legacy:
-            self._events.check_event_count()
+        self._check_event_count()
         numbers = range(1, int(keywords["par"]) + 1)
         detectors = [keywords.get(f"p{number}n", "") for number in numbers]
         stains = [keywords.get(f"p{number}s", "").strip() for number in numbers]
-        if not context.is_version_1:
-            self._select_compensation(keywords, detectors, stains)
-        if not context.is_legacy and self._choose("names", lambda: _select_name_keyword(detectors, stains)) == "$PnN":
+        self._select_compensation(keywords, detectors, stains)
+        if self._choose("names", lambda: _select_name_keyword(detectors, stains)) == "$PnN":
             detectors, stains = [stain or name for stain, name in zip(stains, detectors, strict=True)], detectors
             self.details["feature names"] = "$PnN"
         # FCS 3.2 has a keyword for the target of the antibody.
@@ -164,8 +160,15 @@ class FcsFile(MatrixFile):
             for number, detector, stain in zip(numbers, detectors, stains, strict=True)
         ]
 
-    def _select_compensation(self, keywords: dict[str, str], detectors: list[str], stains: list[str]) -> None:
-        compensation, unknown_names = read_compensation(keywords, detectors, None if self.context.is_legacy else stains)
+    def _read_keywords(self) -> dict[str, str]:
+        check_delimiters(self.path)
+        return read_keywords(self.path, includes_supplement=True)
+
+    def _check_event_count(self) -> None:
+        self._events.check_event_count()
+
+    def _select_compensation(self, keywords: dict[str, str], detectors: list[str], stains: list[str] | None) -> None:
+        compensation, unknown_names = read_compensation(keywords, detectors, stains)
         if unknown_names:
             self.warnings.append(
                 f"the spillover matrix names {list_names(unknown_names)}, which are not among the file's parameters, "

@@ -19,7 +19,6 @@ from scipy.sparse import csr_array
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.annotations import (
-    check_legacy_spellings,
     concatenate_annotations,
     encode_text,
     find_categories,
@@ -35,7 +34,6 @@ from fedmatch.datasets.sources.base import (
     Role,
     Sample,
     SourceOptions,
-    StoredNames,
     ValueScale,
 )
 from fedmatch.datasets.sources.cell_file import (
@@ -65,7 +63,6 @@ from fedmatch.datasets.sources.columns import (
     describe_unused_markers,
 )
 from fedmatch.datasets.sources.compensation import APPLIED, DECISION_KEY, TRANSFORMED
-from fedmatch.datasets.sources.file_states import FileStates
 from fedmatch.datasets.sources.hdf5_pool import Hdf5Pool
 from fedmatch.datasets.sources.headers import (
     Header,
@@ -118,7 +115,7 @@ def _has_duplicates(names: pa.Array) -> bool:
     return bool(pc.count_distinct(names).as_py() < len(names))
 
 
-class _Part(NamedTuple):
+class Part(NamedTuple):
     """One file, with the index in its header of each of its columns."""
 
     file: CellFile
@@ -132,34 +129,35 @@ class _Part(NamedTuple):
 
 
 class FileSource(CellSource):
+    _header_type = Header
+
     def __init__(
         self,
         path: Path,
         side: Side | None,
         options: SourceOptions,
         open_file: OpenFile,
-        stored: Interpretation | StoredNames | None,
+        stored: Interpretation | None,
         value_scale: ValueScale | None,
     ) -> None:
         super().__init__()
         self.path, self._stored = path, stored
-        self._is_legacy = isinstance(stored, StoredNames) or (stored is not None and stored.is_legacy)
         self._rows: Array | None = None
         """The rows that remain after exclusions; None for all."""
         self._warnings: list[str] = []
-        self._states = FileStates()
         self._metadata: CellMetadata | None = None
         try:
             arrays = TemporaryArrays(self.resources.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
             pool = self.resources.enter_context(closing(Hdf5Pool()))
-            is_version_1 = isinstance(stored, StoredNames)
-            context = ReadContext(side, options, is_version_1, self._is_legacy, pool, arrays, {}, value_scale)
+            context = ReadContext(side, options, pool, arrays, {}, value_scale)
             self._open_files(open_file, context)
             if stored is None:
                 self._classify(side, options)
             else:
                 assert side is not None
-                self._restore_assignments(side, stored)
+                self.side = side
+                with _report_errors(self.path):
+                    self._restore_assignments(stored)
             self._collect_names(options)
             self._load_matrices()
             if options.cell_metadata:
@@ -175,22 +173,19 @@ class FileSource(CellSource):
             raise
 
     def _open_files(self, open_file: OpenFile, context: ReadContext) -> None:
-        self._parts: list[_Part] = []
+        self._parts: list[Part] = []
         headers: dict[object, Header] = {}
-        stored = self._stored if isinstance(self._stored, Interpretation) else None
         for file_index, sample in enumerate(context.options.samples or (Sample("", ""),)):
-            choices = dict(stored.file_choices[file_index] if stored else {} if self._stored else CURRENT_RULES)
-            header_key: object = stored.header_indices[file_index] if stored and not stored.is_legacy else 0
+            choices = dict(self._stored.file_choices[file_index] if self._stored else CURRENT_RULES)
+            header_key: object = self._stored and self._stored.header_indices[file_index]
             with _report_errors(self.path / sample.path):
                 file = open_file(self.path / sample.path, context._replace(choices=choices))
-                if file.is_reopened:
-                    self._states.check_unchanged(file.path)
                 if not file.columns:
                     raise InputError("the matrix is empty: it has no marker or gene columns")
                 if self._stored is None and (header_key := compute_signature(file)) not in headers:
                     check_orientation(file)
-            header = headers.setdefault(header_key, Header(file))
-            self._parts.append(_Part(file, sample, header, header.add_file(file)))
+            header = headers.setdefault(header_key, self._header_type(file))
+            self._parts.append(Part(file, sample, header, header.add_file(file)))
         self._headers = list(headers.values())
         self.has_log_metadata = all(part.file.has_log_metadata for part in self._parts)
         self.format_name = ", ".join(dict.fromkeys(part.file.format_name for part in self._parts))
@@ -224,13 +219,7 @@ class FileSource(CellSource):
         return np.concatenate([np.empty((0, len(indices)), np.float32), *blocks])
 
     def get_interpretation(self) -> Interpretation:
-        """Return what `open_source` needs to read the same features, cells and annotations again.
-
-        Raises UnavailableError if a file has changed since it was opened, because no interpretation then gives those.
-        """
-        with _report_errors(self.path):
-            self._states.check_all_unchanged()
-        self._parts[0].file.context.hdf5_pool.check_unchanged()
+        """Return what `open_source` needs to read the same features, cells and annotations again."""
         first, *others = (header.get_roles() for header in self._headers)
         return Interpretation(
             first.features,
@@ -242,16 +231,9 @@ class FileSource(CellSource):
             self.warnings,
         )
 
-    def _restore_assignments(self, side: Side, stored: Interpretation | StoredNames) -> None:
-        self.side = side
-        with _report_errors(self.path):
-            if isinstance(stored, StoredNames):
-                file = self._parts[0].file
-                self._headers[0].assignments = stored.classify_columns(file, side)
-            else:
-                for part, index in zip(self._parts, stored.header_indices or (0,), strict=False):
-                    if not part.header.assignments:
-                        part.header.restore_roles((stored, *stored.other_headers)[index])
+    def _restore_assignments(self, stored: Interpretation) -> None:
+        for header, index in zip(self._headers, dict.fromkeys(stored.header_indices), strict=True):
+            header.restore_roles((stored, *stored.other_headers)[index])
 
     def _classify(self, side: Side | None, options: SourceOptions) -> None:
         measurements = []
@@ -306,19 +288,20 @@ class FileSource(CellSource):
     def describe_columns(self) -> list[ColumnReport]:
         return describe_columns(self._headers)
 
+    def _list_features(self, part: Part) -> dict[int, Assignment]:
+        """Return them in the first file's order, in which two antibodies against one marker are numbered."""
+        features, columns, first_columns = part.find_columns("feature"), part.file.columns, self._parts[0].file.columns
+        if columns == first_columns:
+            return features
+        detector_ranks = {column.detector: index for index, column in enumerate(first_columns) if column.detector}
+        name_ranks = {column.label: index for index, column in enumerate(first_columns)}
+        ranks = [(detector_ranks.get(item.detector, 0), name_ranks.get(item.label, 0)) for item in columns]
+        return {index: features[index] for index in sorted(features, key=ranks.__getitem__)}
+
     def _load_matrices(self) -> None:
         self._matrices: list[Matrix] = []
-        first = self._parts[0]
-        detector_ranks = {column.detector: index for index, column in enumerate(first.file.columns) if column.detector}
-        name_ranks = {column.label: index for index, column in enumerate(first.file.columns)}
         for part in self._parts:
-            features = part.find_columns("feature")
-            if part is not first and not self._is_legacy and part.file.columns != first.file.columns:
-                # Two antibodies against one marker are numbered in the first file's order.
-                ranks = [
-                    (detector_ranks.get(item.detector, 0), name_ranks.get(item.label, 0)) for item in part.file.columns
-                ]
-                features = {index: features[index] for index in sorted(features, key=ranks.__getitem__)}
+            features = self._list_features(part)
             indices = dict(zip(number_duplicates([item.name for item in features.values()]), features, strict=True))
             if not self._matrices:
                 self.feature_names = tuple(indices)
@@ -352,7 +335,6 @@ class FileSource(CellSource):
     def _attach_metadata(self, open_file: OpenFile, path: Path, context: ReadContext) -> None:
         names, options = self.read_cell_names(), SourceOptions(decimal_mark=context.options.decimal_mark)
         with _report_errors(path):
-            self._states.check_unchanged(path)
             table = open_file(path, context._replace(options=options, choices=dict(CURRENT_RULES)))
             if not isinstance(table, CellTable):
                 raise InputError("the cell metadata must be a CSV, TSV or Parquet table")
@@ -360,10 +342,9 @@ class FileSource(CellSource):
         self.column_names = tuple(dict.fromkeys([*self.column_names, *self._metadata.columns]))
 
     def _match_exclusion(self, exclusion: Exclusion) -> Array:
-        # An exclusion has always matched every spelling of its values, so `check_legacy_spellings` does not apply.
-        column = self._join_column_parts(self._read_column_parts(exclusion.column))
+        column = self.read_column(exclusion.column)
         # Excluded rows may have been deleted since the preparation. The hashes of a rereading show any other change.
-        codes = find_excluded_codes(column, exclusion, self._is_legacy, allows_absent=self._stored is not None)
+        codes = find_excluded_codes(column, exclusion, allows_absent=self._stored is not None)
         for value in exclusion.values:
             if kept_codes := sorted(set(find_categories(column, value, ignores_case=True)) - set(codes)):
                 kept_values = list_names(column.categories[kept_codes])
@@ -442,7 +423,7 @@ class FileSource(CellSource):
         with _report_errors(self.path):
             return self._matrix.read_rows(start, min(stop, self.cell_count))
 
-    def _read_parts(self, read_part: Callable[[_Part, int], _Result]) -> list[_Result]:
+    def _read_parts(self, read_part: Callable[[Part, int], _Result]) -> list[_Result]:
         results = []
         for part, matrix in zip(self._parts, self._matrices, strict=True):
             if matrix.row_count:
@@ -450,7 +431,7 @@ class FileSource(CellSource):
                     results.append(read_part(part, matrix.row_count))
         return results
 
-    def _read_ids(self, part: _Part, id_index: int) -> pa.Array:
+    def _read_ids(self, part: Part, id_index: int) -> pa.Array:
         """Return the ids; if they restart in each image, prefix them with the columns that identify the image."""
         prefixes: list[pa.Array] = []
         names = ids = part.file.read_text(id_index)
@@ -467,7 +448,7 @@ class FileSource(CellSource):
                     self._details[f"cell id prefix {len(prefixes)}"] = repr(column.name)
         return names
 
-    def _read_part_names(self, part: _Part, row_count: int) -> pa.Array:
+    def _read_part_names(self, part: Part, row_count: int) -> pa.Array:
         id_index = next(iter(part.find_columns("id")), None)
         names = part.file.read_cell_names() if id_index is None else self._read_ids(part, id_index)
         if names is None:
@@ -480,8 +461,6 @@ class FileSource(CellSource):
 
     def read_cell_names(self) -> pa.Array:
         """Return unique names; repeated ones get the suffixes that `AnnData.obs_names_make_unique` gives."""
-        if isinstance(self._stored, StoredNames):
-            return self._stored.cell_names
         parts = self._read_parts(self._read_part_names)
         names = parts[0] if len(parts) == 1 else pa.concat_arrays(parts)
         if _has_duplicates(names):
@@ -498,7 +477,7 @@ class FileSource(CellSource):
             names = pa.array(make_index_unique(pd.Index(names.to_pandas())), pa.string())
         return names if self._rows is None else names.take(self._rows)
 
-    def _find_text_column(self, part: _Part, name: str) -> int | None:
+    def _find_text_column(self, part: Part, name: str) -> int | None:
         """Return the index of the column of `part` whose text is the annotation `name`, if nothing overrides it."""
         is_overridden = name in part.sample.annotations or (self._metadata and name in self._metadata.columns)
         if is_overridden or name in part.file.annotation_names or name not in part.header.keys:
@@ -506,20 +485,22 @@ class FileSource(CellSource):
         return next(iter(np.flatnonzero(part.header_indices == part.header.keys.index(name)).tolist()), None)
 
     def prefetch_columns(self, names: Sequence[str]) -> None:
-        def prefetch_part(part: _Part, _: int) -> None:
+        def prefetch_part(part: Part, _: int) -> None:
             indices = (self._find_text_column(part, name) for name in names)
             part.file.prefetch_text([index for index in indices if index is not None])
 
         self._read_parts(prefetch_part)
 
+    def _mask_texts(self, values: pa.Array) -> pa.Array:
+        return mask_missing_texts(values)
+
     def read_column_values(self, name: str) -> pa.Array:
-        def read_part(part: _Part, _: int) -> pa.Array:
-            values = part.file.read_text(indices[part.file.path]).cast(pa.string())
-            return mask_missing_texts(values) if part.file.context.has_current_rules else values
+        def read_part(part: Part, _: int) -> pa.Array:
+            return self._mask_texts(part.file.read_text(indices[part.file.path]).cast(pa.string()))
 
         candidates = ((part.file.path, self._find_text_column(part, name)) for part in self._parts)
         indices = {path: index for path, index in candidates if index is not None}
-        if self._is_legacy or name not in self.column_names or len(indices) < len(self._parts):
+        if name not in self.column_names or len(indices) < len(self._parts):
             return super().read_column_values(name)
         if len(parts := self._read_parts(read_part)) > 1 and may_respell(parts):
             return super().read_column_values(name)
@@ -531,7 +512,7 @@ class FileSource(CellSource):
             available = ", ".join(map(repr, self.column_names)) or "none"
             raise InputError(f"{self.path} has no annotation column {name!r}; available columns: {available}")
 
-        def read_part(part: _Part, row_count: int) -> pd.Categorical:
+        def read_part(part: Part, row_count: int) -> pd.Categorical:
             if name not in part.sample.annotations and name in part.file.annotation_names:
                 return part.file.read_annotation(name)
             if (index := self._find_text_column(part, name)) is not None:
@@ -541,22 +522,19 @@ class FileSource(CellSource):
 
         if self._metadata and name in self._metadata.columns:
             with _report_errors(self._metadata.path):
-                return [mask_missing_values(self._metadata.read_column(name))]
-        parts = self._read_parts(read_part)
-        return list(map(mask_missing_values, parts)) if self._parts[0].file.context.has_current_rules else parts
+                return [self._metadata.read_column(name)]
+        return self._read_parts(read_part)
 
     def _join_column_parts(self, parts: list[pd.Categorical]) -> pd.Categorical:
-        column = parts[0] if len(parts) == 1 else concatenate_annotations(parts, self._is_legacy)
-        return column if self._rows is None else column[self._rows].remove_unused_categories()
+        parts = list(map(mask_missing_values, parts))
+        return parts[0] if len(parts) == 1 else concatenate_annotations(parts)
 
     def read_column(self, name: str) -> pd.Categorical:
-        parts = self._read_column_parts(name)
-        if self._is_legacy and len(parts) > 1:
-            check_legacy_spellings(name, parts)
-        return self._join_column_parts(parts)
+        column = self._join_column_parts(self._read_column_parts(name))
+        return column if self._rows is None else column[self._rows].remove_unused_categories()
 
     def read_coordinates(self) -> Array | None:
-        def read_part(part: _Part, row_count: int) -> tuple[Array | None, int]:
+        def read_part(part: Part, row_count: int) -> tuple[Array | None, int]:
             axes = [[part.file.read_numbers(index) for index in part.find_columns(axis)] for axis in AXES]
             if not all(axes):
                 return part.file.read_coordinates(), row_count

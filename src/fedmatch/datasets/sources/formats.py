@@ -6,8 +6,8 @@ from itertools import product
 from pathlib import Path
 
 from fedmatch.datasets.sources.anndata_files import AnnDataFile
-from fedmatch.datasets.sources.base import Interpretation, SourceOptions, StoredNames, ValueScale
-from fedmatch.datasets.sources.cell_file import CellFile, ReadContext, list_names
+from fedmatch.datasets.sources.base import Interpretation, SourceOptions, ValueScale
+from fedmatch.datasets.sources.cell_file import CURRENT_RULES, CellFile, ReadContext, list_names
 from fedmatch.datasets.sources.cell_tables import ParquetTable, TextTable
 from fedmatch.datasets.sources.fcs import FcsFile
 from fedmatch.datasets.sources.file_source import FileSource
@@ -92,12 +92,18 @@ def _is_zarr_store(path: Path) -> bool:
     return (path / ".zgroup").exists() or (path / "zarr.json").exists()
 
 
-def _open_file(path: Path, context: ReadContext) -> CellFile:
+def find_reader(path: Path, options: SourceOptions) -> tuple[type[CellFile], Path]:
+    """Return the reader of `path`, and the file or directory that it must open."""
     reader = _select_reader(path := _locate_matrix(path))
-    if context.options.layer is not None and reader is not AnnDataFile:
-        raise InputError(f"layer {context.options.layer!r} was requested, but {path} is not an AnnData file")
-    if context.options.id_column is not None and not reader.is_table:
+    if options.layer is not None and reader is not AnnDataFile:
+        raise InputError(f"layer {options.layer!r} was requested, but {path} is not an AnnData file")
+    if options.id_column is not None and not reader.is_table:
         raise InputError(f"id_column applies to cell tables, but {path} is not one")
+    return reader, path
+
+
+def _open_file(path: Path, context: ReadContext) -> CellFile:
+    reader, path = find_reader(path, context.options)
     return reader(path, context)
 
 
@@ -124,12 +130,13 @@ def open_source(
     side: Side | None,
     options: SourceOptions = _DEFAULT_OPTIONS,
     *,
-    stored: Interpretation | StoredNames | None = None,
+    stored: Interpretation | None = None,
     value_scale: ValueScale | None = None,
 ) -> FileSource:
     """Open `path` as a context manager. If `side` is None, it is inferred from the features.
 
-    With `stored`, it is read as it was for that dataset, and without the checks that its rows are cells.
+    With `stored`, which this release must have written, it is read as it was then, without the checks of its rows.
     A stated `value_scale` decides whether the events of an FCS file are linear, and so may need compensation.
     """
+    assert stored is None or CURRENT_RULES.items() <= stored.file_choices[0].items()
     return FileSource(path, side, options, _open_file, stored, value_scale)

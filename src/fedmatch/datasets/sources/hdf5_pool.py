@@ -7,7 +7,6 @@ from weakref import WeakValueDictionary
 
 import h5py
 
-from fedmatch.datasets.sources.file_states import FileStates
 from fedmatch.storage.hdf5 import open_hdf5_file
 
 _MAX_OPEN_FILE_COUNT = 8
@@ -18,26 +17,16 @@ class Hdf5Pool:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._open_cached = lru_cache(_MAX_OPEN_FILE_COUNT)(self._open_unchanged)
-        self._states = FileStates()
+        self._open_cached = lru_cache(_MAX_OPEN_FILE_COUNT)(open_hdf5_file)
         self._files: WeakValueDictionary[Path, h5py.File] = WeakValueDictionary()
-
-    def _open_unchanged(self, path: Path) -> h5py.File:
-        self._states.check_unchanged(path)
-        return open_hdf5_file(path)
 
     def open_file(self, path: Path) -> h5py.File:
         with self._lock:
             file = self._files[path] = self._open_cached(path)
         return file
 
-    def check_unchanged(self) -> None:
-        """Raise UnavailableError if a file has changed since its first opening. No lock prevents that."""
-        self._states.check_all_unchanged()
-
     def close(self) -> None:
         with self._lock:
             for file in list(self._files.values()):
                 file.close()
             self._open_cached.cache_clear()
-        self.check_unchanged()

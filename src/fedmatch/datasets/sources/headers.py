@@ -20,12 +20,12 @@ from fedmatch.protocol.versions import compute_digest
 ColumnIdentity = tuple[tuple[str, ...], int]
 
 
-def _identify_columns(columns: Sequence[Column], *, by_name: bool = False) -> list[ColumnIdentity]:
+def _identify_columns(columns: Sequence[Column]) -> list[ColumnIdentity]:
     """Return all that the file states about each of `columns`, and the column's number among equal ones."""
     counts: Counter[tuple[str, ...]] = Counter()
     identities: list[ColumnIdentity] = []
     for column in columns:
-        fields = (column.name,) if by_name else (column.name, column.alias, column.detector, column.feature_type)
+        fields = column.name, column.alias, column.detector, column.feature_type
         counts[fields] += 1
         identities.append((fields, counts[fields]))
     return identities
@@ -54,6 +54,9 @@ class Header:
         self.assignments: list[Assignment] = []
         self.field_columns: tuple[str, ...] = ()
 
+    def _identify_columns(self, columns: Sequence[Column]) -> list[ColumnIdentity]:
+        return _identify_columns(columns)
+
     def add_file(self, file: CellFile) -> Array:
         """Return the index in `columns` of each column of `file`."""
         self.is_table |= file.is_table
@@ -62,20 +65,14 @@ class Header:
             self.columns = self.columns or list(file.columns)
             file.columns = list(self.columns)
             return np.arange(len(self.columns), dtype=np.int32)
-        by_name = file.context.is_legacy
-        indices = {identity: index for index, identity in enumerate(_identify_columns(self.columns, by_name=by_name))}
-        header_indices = [
-            indices.setdefault(key, len(indices)) for key in _identify_columns(file.columns, by_name=by_name)
-        ]
+        indices = {identity: index for index, identity in enumerate(self._identify_columns(self.columns))}
+        header_indices = [indices.setdefault(key, len(indices)) for key in self._identify_columns(file.columns)]
         for file_index, (index, column) in enumerate(zip(header_indices, file.columns, strict=True)):
             if index == len(self.columns):
                 self.columns.append(column)
-            elif column == self.columns[index]:
-                file.columns[file_index] = self.columns[index]
-            elif self.columns[index].content == "missing" or (self.columns[index].content, column.content) == (
-                "text",
-                "numbers",
-            ):
+            elif column == (previous := self.columns[index]):
+                file.columns[file_index] = previous
+            elif previous.content == "missing" or (previous.content, column.content) == ("text", "numbers"):
                 self.columns[index] = column
         return np.array(header_indices, np.int32)
 

@@ -27,10 +27,10 @@ class NameList(NamedTuple):
         return [fields[index] for fields in self.rows]
 
 
-def read_list(path: Path, is_legacy: bool) -> list[list[str]]:
+def read_list(path: Path) -> list[list[str]]:
     rows = [row.fields for row in read_rows(path, "," if ".csv" in path.suffixes else "\t")]
     # R's write.table separates fields by spaces, which the name of an antibody may contain too.
-    if rows[1:] and not is_legacy and all(len(row) == 1 and re.match(r"(\d+|ENS[\w.]+) ", row[0]) for row in rows[1:]):
+    if rows[1:] and all(len(row) == 1 and re.match(r"(\d+|ENS[\w.]+) ", row[0]) for row in rows[1:]):
         return [row.fields for row in read_rows(path, " ")]
     return rows
 
@@ -98,25 +98,24 @@ def _are_annotations(values: list[str]) -> bool:
     )
 
 
-def describe_features(features: NameList, choices: dict[str, str], is_legacy: bool) -> list[Column]:
+def describe_tenx_features(rows: list[list[str]]) -> list[Column]:
+    """Each row has an id, a symbol and a type, or the first of those. BD Rhapsody and GEO may start with the symbol."""
+    has_types = all(len(fields) > 2 for fields in rows)
+    is_first = all(len(fields) > 1 and is_ensembl_id(fields[1]) > is_ensembl_id(fields[0]) for fields in rows[:9])
+    return [
+        Column(row[:2][0 if is_first else -1], feature_type=correct_type(row[2], *row[:2]) if has_types else "")
+        for row in rows
+    ]
+
+
+def describe_features(features: NameList, choices: dict[str, str]) -> list[Column]:
     """`choices` records the column of the names, or prescribes it."""
     header, rows = features
     if header is None:
-        if not is_legacy and all(len(fields) > 1 for fields in rows) and _are_annotations(features.get_column(1)):
+        if all(len(fields) > 1 for fields in rows) and _are_annotations(features.get_column(1)):
             return [Column(row[0], feature_type=next(filter(get_feature_side, row[1:]), "")) for row in rows]
-        has_types = all(len(fields) > 2 for fields in rows)
-        # The symbol follows the id, except in BD Rhapsody's and some GEO files.
-        is_first = all(len(fields) > 1 and is_ensembl_id(fields[1]) > is_ensembl_id(fields[0]) for fields in rows[:9])
-        return [
-            Column(row[:2][0 if is_first else -1], feature_type=correct_type(row[2], *row[:2]) if has_types else "")
-            for row in rows
-        ]
+        return describe_tenx_features(rows)
     headers = [name.lower() for name in header]
-    if is_legacy:
-        index = next(
-            (headers.index(name) for name in (*_FEATURE_HEADERS, "gene_id") if name in headers), len(headers) - 1
-        )
-        return [Column(fields[index] or fields[0]) for fields in rows]
     if any(len(fields) != len(header) for fields in rows):
         raise InputError(f"a row of its list of features does not have the {len(header)} fields of the header")
     index = int(choices.setdefault("names", str(_select_name_column(features, headers))))

@@ -24,7 +24,7 @@ from fedmatch.datasets.sources.name_lists import (
     read_list,
     remove_row_numbers,
 )
-from fedmatch.delimited import MISSING_VALUES, open_binary
+from fedmatch.delimited import open_binary
 from fedmatch.errors import InputError
 
 _MAX_HEADER_BYTES = 2**20
@@ -41,7 +41,6 @@ _GENERIC_WORD = re.compile(
 
 class TenxHdf5File(MatrixFile):
     format_name = "10x HDF5"
-    is_reopened = False
 
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
@@ -79,10 +78,13 @@ def list_visible_files(directory: Path, pattern: str) -> list[Path]:
     return sorted(path for path in directory.glob(pattern) if not path.name.startswith("."))
 
 
-def _find_matrix(directory: Path, is_legacy: bool = False) -> Path:
+def _list_matrices(directory: Path) -> list[Path]:
     paths = list_visible_files(directory, "*.mtx")
-    if not (paths and is_legacy):
-        paths += [path for path in list_visible_files(directory, "*.mtx.gz") if path.with_suffix("") not in paths]
+    return paths + [path for path in list_visible_files(directory, "*.mtx.gz") if path.with_suffix("") not in paths]
+
+
+def _find_matrix(directory: Path) -> Path:
+    paths = _list_matrices(directory)
     if len(paths) > 1:
         raise InputError("it has several files named *.mtx or *.mtx.gz; give the path of each matrix file to read")
     if not paths and any(directory.rglob("*.parquet")):
@@ -131,24 +133,22 @@ def _find_list(matrix_path: Path, names: tuple[str, ...]) -> Path:
 
 def list_matrix_market_files(path: Path) -> list[Path]:
     """Return the matrix that `path` denotes and its lists of features and cells, as far as they exist."""
-    paths = []
-    with suppress(InputError):
-        paths.append(_find_matrix(path, is_legacy=True) if path.is_dir() else path)
-        for names in (_FEATURE_FILES, _CELL_FILES):
-            with suppress(InputError):
-                paths.append(_find_list(paths[0], names))
+    paths = _list_matrices(path)[:1] if path.is_dir() else [path]
+    for matrix_path, names in product(paths, (_FEATURE_FILES, _CELL_FILES)):
+        with suppress(InputError):
+            paths.append(_find_list(matrix_path, names))
     return paths
 
 
 class MatrixMarketFile(MatrixFile):
     format_name = "Matrix Market"
-    is_reopened = False
 
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
-        self._matrix_path = _find_matrix(path, context.is_legacy) if path.is_dir() else path
-        features = read_list(_find_list(self._matrix_path, _FEATURE_FILES), context.is_legacy)
-        cells = read_list(_find_list(self._matrix_path, _CELL_FILES), context.is_legacy)
+        self._matrix_path = _find_matrix(path) if path.is_dir() else path
+        features, cells = (
+            self._read_list(_find_list(self._matrix_path, names)) for names in (_FEATURE_FILES, _CELL_FILES)
+        )
         with closing(open_binary(self._matrix_path)) as file:
             header = file.read(_MAX_HEADER_BYTES)
         row_count, column_count, self._entry_count, layout, field, symmetry = mminfo(io.BytesIO(header))
@@ -172,11 +172,15 @@ class MatrixMarketFile(MatrixFile):
             NameList(rows[0] if count else None, rows[count:])
             for rows, count in zip((cells, features), header_counts, strict=True)
         )
-        if not context.is_legacy:
-            cell_list, feature_list = remove_row_numbers(cell_list), remove_row_numbers(feature_list)
-        self.columns = describe_features(feature_list, context.choices, context.is_legacy)
+        cell_list, self.columns = self._interpret_lists(cell_list, feature_list)
         self._cells = pd.DataFrame(cell_list.rows, columns=cell_list.header and number_duplicates(cell_list.header))
         self.annotation_names = tuple(self._cells.columns[1:]) if cell_list.header else ()
+
+    def _read_list(self, path: Path) -> list[list[str]]:
+        return read_list(path)
+
+    def _interpret_lists(self, cells: NameList, features: NameList) -> tuple[NameList, list[Column]]:
+        return remove_row_numbers(cells), describe_features(remove_row_numbers(features), self.context.choices)
 
     def _open_matrix(self, dtype: type[np.floating]) -> matrices.Matrix:
         if self._is_dense:
@@ -204,6 +208,4 @@ class MatrixMarketFile(MatrixFile):
         return pa.array(self._cells.iloc[:, 0] if len(self._cells) else [], pa.string())
 
     def read_annotation(self, name: str) -> pd.Categorical:
-        return pd.Categorical(
-            self._cells[name].mask(self._cells[name].isin(("",) if self.context.is_legacy else MISSING_VALUES))
-        )
+        return pd.Categorical(self._cells[name])

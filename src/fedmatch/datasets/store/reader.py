@@ -223,7 +223,7 @@ class StoredCells(CellSource):
             keys = pd.Categorical([item.person for item in self.manifest.partitions])
             return keys.take(self.get_partition_indices())
         parts = [reader.read_column(name) for reader in self._batches]
-        return parts[0] if len(parts) == 1 else concatenate_annotations(parts, is_legacy=False)
+        return parts[0] if len(parts) == 1 else concatenate_annotations(parts)
 
     def read_coordinates(self) -> Array | None:
         if not any(batch.has_coordinates for batch in self.manifest.batches):

@@ -15,15 +15,16 @@ from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.donors import read_donors
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource, Interpretation, ValueScale
-from fedmatch.datasets.sources.formats import list_source_files, open_source
 from fedmatch.datasets.sources.scale import determine_value_scale
+from fedmatch.datasets.store.changes import detect_changes
 from fedmatch.datasets.store.files import is_copy_intact
 from fedmatch.datasets.store.manifest import Batch, Manifest, Origin, erase_sample_annotations
 from fedmatch.datasets.store.reader import StoredCells
-from fedmatch.datasets.store.source_files import describe_file, read_state, select_compared_paths
+from fedmatch.datasets.store.source_files import describe_file
 from fedmatch.datasets.store.writer import Donors, estimate_batch_size, write_batch
 from fedmatch.datasets.verified import raise_resource_error
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.site.migration.stored_sources import open_stored_source
 from fedmatch.site.storage.catalog import Registration, ReportProgress, Source, list_all_registrations
 from fedmatch.site.storage.cells import (
     create_cell_store,
@@ -55,23 +56,6 @@ def materialize_source(source: Source, scratch_directory: Path, thread_count: in
 
     write_site(source, scratch_directory / "source.h5ad", thread_count=thread_count)
     return scratch_directory / "source.h5ad"
-
-
-def list_compared_paths(origin: Origin) -> list[Path]:
-    if origin.path is None:
-        return []
-    sheet_paths = [Path(origin.sheet_path)] if origin.sheet_path else []
-    return select_compared_paths([*list_source_files(Path(origin.path), origin.options), *sheet_paths])
-
-
-@contextmanager
-def detect_changes(origin: Origin) -> Iterator[list[Path]]:
-    digest = read_state(paths := list_compared_paths(origin)).digest
-    try:
-        yield paths
-    finally:  # Also after an error, which a partly written file may have caused.
-        if read_state(paths).digest != digest:
-            raise UnavailableError(f"the source {origin.path} changed while it was being read")
 
 
 def _select_donors(cells: CellSource, donor_column: str | None, omitted: Collection[str]) -> Donors:
@@ -213,7 +197,7 @@ class Staging:
             paths = stack.enter_context(detect_changes(origin))
             path = self._materialize_source(source, stack)
             cells = stack.enter_context(
-                open_source(path, options.side, options.source, stored=interpretation, value_scale=options.value_scale)
+                open_stored_source(path, options.side, options.source, interpretation, options.value_scale)
             )
             if options.donor_column:
                 read_donors(cells, options.donor_column)
@@ -240,7 +224,7 @@ class Staging:
         keys = {partition.donor: partition.person_key for partition in batch.partitions}
         with ExitStack() as stack:
             path = self._materialize_source(origin.path or version.source, stack)
-            cells = stack.enter_context(open_source(path, manifest.side, origin.options, stored=origin.interpretation))
+            cells = stack.enter_context(open_stored_source(path, manifest.side, origin.options, origin.interpretation))
             donors = read_donors(cells, manifest.donor_column, checks_values=False)[1] if manifest.donor_column else ()
             imported = self.import_cells(
                 cells,

@@ -10,12 +10,13 @@ from msgspec.structs import replace
 from fedmatch.datasets.preparation.donors import read_donors
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.samples import collect_samples
+from fedmatch.datasets.store.changes import detect_changes
 from fedmatch.datasets.store.manifest import Batch, Manifest, Origin, SourceFile
 from fedmatch.datasets.store.source_files import describe_file
 from fedmatch.datasets.store.writer import Donors
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
-from fedmatch.site.commands.imports import Staging, detect_changes, materialize_source, stage_import
+from fedmatch.site.commands.imports import Staging, materialize_source, stage_import
 from fedmatch.site.commands.plans import Plan
 from fedmatch.site.commands.prepare import prepare_cells
 from fedmatch.site.donors.registry import list_withdrawals

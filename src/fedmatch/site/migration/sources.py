@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
-from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,14 +12,14 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.scan import scan_source
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.datasets.sources.base import CellSource, Interpretation, StoredNames
-from fedmatch.datasets.sources.formats import open_source
+from fedmatch.datasets.sources.base import CellSource
+from fedmatch.datasets.sources.file_source import FileSource
 from fedmatch.datasets.store.manifest import Origin
 from fedmatch.errors import InputError
 from fedmatch.site.donors.hashes import hash_cells
 from fedmatch.site.donors.registry import list_withdrawals
+from fedmatch.site.migration.stored_sources import SourceV1, open_stored_source
 from fedmatch.site.migration.tombstones import list_old_withdrawals
-from fedmatch.site.migration.version_1 import classify_stored_columns
 from fedmatch.site.storage.catalog import Registration
 from fedmatch.site.storage.datasets import read_withdrawn_rows
 from fedmatch.site.storage.layout import SiteLayout
@@ -94,6 +93,12 @@ def _verify_cells(layout: SiteLayout, dataset: PreparedDataset, cells: CellSourc
     return is_kept
 
 
+def _open_origin(path: Path, origin: Origin, dataset: PreparedDataset) -> FileSource:
+    if dataset.format_version == 1:
+        return SourceV1(path, dataset.side, origin.options, dataset.linkable_features, dataset.read_cell_names())
+    return open_stored_source(path, dataset.side, origin.options, origin.interpretation)
+
+
 @contextmanager
 def open_verified_source(
     layout: SiteLayout, version: Registration, dataset: PreparedDataset, path: Path, workers: Workers
@@ -101,18 +106,15 @@ def open_verified_source(
     """Raise `InputError` unless the source of `version`, which is in `path`, has the remaining cells of `dataset`."""
     errors = []
     for origin in _list_readings(version, dataset):
-        stored: Interpretation | StoredNames | None = origin.interpretation
-        if dataset.format_version == 1:
-            classify_columns = partial(classify_stored_columns, linkable_features=dataset.linkable_features)
-            stored = StoredNames(classify_columns, dataset.read_cell_names())
         with ExitStack() as stack:
             try:
-                cells = stack.enter_context(open_source(path, dataset.side, origin.options, stored=stored))
+                cells = stack.enter_context(_open_origin(path, origin, dataset))
                 is_kept = _verify_cells(layout, dataset, cells, workers)
             except InputError as error:
                 errors.append(error)
                 continue
-            origin = origin if stored else replace(origin, interpretation=cells.get_interpretation())
+            if origin.interpretation is None and dataset.format_version > 1:
+                origin = replace(origin, interpretation=cells.get_interpretation())
             yield VerifiedSource(cells, origin, is_kept)
             return
     raise errors[0]
