@@ -7,7 +7,19 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from tests.datasets.sources.writing import CELL_COUNT, MARKERS, draw_columns, draw_intensities, write_table
+from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.storage.cells import open_version_cells
+from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.layout import load_layout
+from tests.datasets.preparation.fixtures import generate_counts, get_feature_names
+from tests.datasets.sources.writing import (
+    CELL_COUNT,
+    MARKERS,
+    draw_columns,
+    draw_intensities,
+    write_matrix_market,
+    write_table,
+)
 from tests.system.commands import run_command
 
 
@@ -36,6 +48,30 @@ def test_files_of_several_donors_are_prepared_with_a_corrected_panel(tmp_path, p
     assert "900 cells" in run_command(*arguments, "--panel", panel_path).stdout
     info = json.loads((tmp_path / "site/catalog/tonsil.json").read_text())["info"]
     assert (info["linkable_features"][-1], info["marker_genes"]) == ("Vimentin", {"Vimentin": ["VIM", "DES"]})
+
+
+def test_matrix_market_export_meets_the_default_donor_floor_with_cell_metadata(tmp_path, prepare_arguments):
+    counts, labels = generate_counts(900, 60)
+    barcodes = [f"cell{index}-1" for index in range(len(counts))]
+    (tmp_path / "export").mkdir()
+    lists = {"features.tsv": "\n".join(get_feature_names(60)), "barcodes.tsv": "\n".join(barcodes)}
+    path = write_matrix_market(tmp_path / "export", counts, lists)
+    table = pd.DataFrame({"donor": np.resize(["P1", "P2", "P3"], len(counts)), "type": labels}, barcodes)
+    arguments = (*prepare_arguments[:4], path, "--side", "rna", "--name", "blood", "--lineages", "none")
+    assert "--donor-column is required" in run_command(*arguments, expected_code=2).stderr
+    arguments += ("--donor-column", "donor", "--cell-metadata", "metadata.csv")
+    table.replace("P3", "P2").to_csv("metadata.csv")
+    assert "has 2" in run_command(*arguments, expected_code=2).stderr
+    table[::-1].to_csv("metadata.csv")
+    assert "900 cells" in run_command(*arguments).stdout
+    layout = load_layout(tmp_path / "site")
+    registration = find_registration(layout, "blood")
+    assert open_dataset(layout, registration.info.digest).options.min_metacell_donors == 3
+    (tmp_path / "metadata.csv").unlink()
+    with open_version_cells(layout, registration) as cells:
+        assert cells.read_cell_names().to_pylist() == barcodes
+        for name in table:
+            assert list(map(str, cells.read_column(name))) == list(map(str, table[name]))
 
 
 def test_prepare_names_two_spellings_of_a_donor_and_an_invalid_policy_key(tmp_path, prepare_arguments):
