@@ -16,8 +16,7 @@ simulated vendor files do, against two before; those have plain headers and mark
 - **No exception for variants** refused `ZAP70 (pY319)` and `GM-CSF Ra`, about which nobody has a doubt. A known marker with one
   word for a modification or a relative is now a marker.
 - **Derived copies** are found by an identity of names: if three known markers have an unused column `NAME_lag`, so has any other.
-- **One value rule still assigns a role.** Integers among fractional intensities are an annotation, because a mean intensity
-  cannot give them; likewise impossible numbers under a name that is no gene. Neither makes a feature.
+- **One value rule still assigned a role,** that of an annotation, until it [became a question too](input-size.md).
 
 ## Scores among genes
 

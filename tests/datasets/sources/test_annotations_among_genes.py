@@ -18,10 +18,12 @@ LOGARITHMS = pd.DataFrame(np.log1p(NORMALIZED), columns=GENES)
 
 
 @pytest.mark.parametrize("gene_count", [30, 200])
-@pytest.mark.parametrize("name", ["TCR_clonotype", "HbA1c"])
-def test_integers_among_normalized_genes_are_an_annotation(tmp_path, name, gene_count):
-    table = LOGARITHMS.iloc[:, -gene_count:].assign(**{name: np.arange(400) * 7 % 300})
-    with open_files([write_table(tmp_path, table)], "rna") as source:
+def test_integers_among_normalized_genes_require_a_role(tmp_path, gene_count):
+    numbers = np.arange(400) * 7 % 300
+    paths = [write_table(tmp_path, LOGARITHMS.iloc[:, -gene_count:].assign(HbA1c=numbers, TCR_clonotype=numbers))]
+    with pytest.raises(PanelRequiredError, match=r"are genes: 'HbA1c'$"):
+        open_files(paths, "rna")
+    with open_files(paths, "rna", panel=(PanelRow("HbA1c", "annotation"),)) as source:
         assert (list(source.feature_names), infer_value_scale(source)) == (GENES[-gene_count:], "log")
 
 

@@ -68,7 +68,7 @@ CONVENTIONS = {
 }
 DISCRETE_COLUMNS = {
     "gates": dict.fromkeys(("CD3+", "CD4+ICOS+", "CD8a_pos", "CD20 Positive Classification"), 2),
-    "clusters": dict.fromkeys(("kmeans", "leiden", "spatial_kmeans", "RCN", "foo"), 9),
+    "clusters": dict.fromkeys(("kmeans", "leiden", "spatial_kmeans"), 9),
 }
 
 
@@ -80,9 +80,9 @@ def assert_panel_is_read(path, expected, side="protein"):
     assert len(inspect_source(path, side, options)[0].links) == len(MARKERS)
 
 
-def list_unknown_columns(path):
+def list_unknown_columns(path, side="protein"):
     with pytest.raises(PanelRequiredError) as error:
-        open_source(path, "protein")
+        open_source(path, side)
     return [report.column for report in error.value.columns if report.role == "unknown"]
 
 
@@ -115,6 +115,12 @@ def test_discrete_columns_among_intensities_are_annotations(tmp_path, kind, writ
 def test_known_marker_with_the_values_of_a_gate_requires_a_panel(tmp_path, write_file):
     path = write_file(tmp_path, draw_intensities(MARKERS), draw_columns(["FOXP3"], 2, int))
     assert list_unknown_columns(path) == ["FOXP3"]
+
+
+@pytest.mark.parametrize("write_file", [write_table, write_h5ad])
+def test_integers_under_an_unknown_name_require_a_panel(tmp_path, write_file):
+    path = write_file(tmp_path, draw_intensities(MARKERS), draw_columns(["RCN", "foo", "leiden"], 12, int))
+    assert list_unknown_columns(path) == ["RCN", "foo"]
 
 
 def test_boolean_gates_are_annotations(tmp_path):
@@ -354,7 +360,9 @@ def test_scores_are_told_from_genes(tmp_path, offset):
         ["G2M.Score", "Cluster1", "Exhaustion_UCell", "HALLMARK_HYPOXIA", "malignant(1=no,2=yes)"]
     )
     signed_scores = draw_columns([] if offset else ["Treg1", "IFN1"]) - 500
-    with open_source(write_table(tmp_path, genes, named_scores, signed_scores), "rna") as source:
+    path = write_table(tmp_path, genes, named_scores, signed_scores)
+    assert offset or list_unknown_columns(path, "rna") == list(signed_scores)
+    with open_source(path, "rna", SourceOptions(drop_features=tuple(signed_scores))) as source:
         assert list(source.feature_names) == list(genes)
 
 
@@ -453,7 +461,9 @@ def test_abseq_table_without_genes_is_protein(tmp_path):
         assert (source.side, list(source.feature_names)) == ("protein", names)
 
 
-def test_fractional_scores_are_told_from_gene_counts(tmp_path):
+def test_fractional_scores_among_gene_counts_require_a_role(tmp_path):
     genes = draw_intensities(f"ZNF{number}" for number in range(300)).round()
-    with open_source(write_table(tmp_path, genes, draw_columns(["Treg1", "EMT"], 1)), "rna") as source:
+    path = write_table(tmp_path, genes, draw_columns(["Treg1", "EMT"], 1))
+    assert list_unknown_columns(path, "rna") == ["Treg1", "EMT"]
+    with open_source(path, "rna", SourceOptions(drop_features=("Treg1", "EMT"))) as source:
         assert list(source.feature_names) == list(genes)

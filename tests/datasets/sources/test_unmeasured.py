@@ -22,7 +22,7 @@ def test_zero_filled_markers_in_sparse_or_small_sources(tmp_path, cell_count, ze
 
 
 def test_single_marker_that_a_file_lacks_is_refused(tmp_path):
-    with pytest.raises(InputError, match=r"not measured there: 'Marker3'\."):
+    with pytest.raises(InputError, match=r"throughout file '.*1\.h5ad'.* not measured there: 'Marker3'\."):
         open_files(write_matrices(tmp_path, INTENSITIES, INTENSITIES * (np.arange(20) != 3)))
 
 
@@ -80,7 +80,7 @@ def test_common_marker_that_a_dissimilar_batch_lacks_is_refused(tmp_path, column
     values.loc[batches == 0] *= generator.random((1000, 24)) < 0.3
     values.loc[batches == 0, names] = 0
     path = write_h5ad(tmp_path, create_anndata(values, **{column: batches}))
-    with pytest.raises(InputError, match=f"not measured there: {str(names)[1:-1]}\\. Pass"):
+    with pytest.raises(InputError, match=f"throughout {column} 0.* not measured there: {str(names)[1:-1]}\\. Pass"):
         open_files([path])
     with open_files([path], keep_features=tuple(names)) as source:
         assert len(source.feature_names) == 24

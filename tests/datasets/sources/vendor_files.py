@@ -340,7 +340,7 @@ def create_codex_with_neighborhoods(table):
     table.add_integers(0, 19, "neighborhood10", "community100", "tissue_unit")
     table.add_uniform(0, 1, "CD8+ T", "Enterocyte", "B")
     table.write_csv(index=True)
-    table.expected.unknown_columns = ("CD8+ T", "Enterocyte", "B")
+    table.expected.unknown_columns = ("community100", "tissue_unit", "CD8+ T", "Enterocyte", "B")
     table.expected.unlisted_markers = ("aDefensin5", "ITLN1")
 
 

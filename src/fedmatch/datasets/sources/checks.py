@@ -18,7 +18,6 @@ from fedmatch.datasets.sources.vocabulary import split_words
 from fedmatch.errors import InputError
 from fedmatch.links.channels import identify_channels
 from fedmatch.links.table import get_marker, is_ensembl_id, is_gene_symbol, load_markers
-from fedmatch.numerics.kernels import compile_kernel
 
 _MAX_ROW_LABEL_COUNT = 70_000
 """More than any genome annotation has genes."""
@@ -88,21 +87,8 @@ def check_orientation(file: CellFile) -> None:
         raise InputError("its rows are markers or genes; transpose it so that each row is a cell")
 
 
-@compile_kernel
-def _sum_segments(values: Array, offsets: Array, totals: Array) -> None:
-    for row in range(len(totals)):
-        for entry in range(offsets[row], offsets[row + 1]):
-            totals[row] += values[entry]
-
-
 def compute_row_totals(block: Array | csr_array) -> Array:
-    if isinstance(block, np.ndarray):
-        values, offsets = block.ravel(), np.arange(len(block) + 1) * block.shape[1]
-    else:
-        values, offsets = block.data, block.indptr
-    totals = np.zeros(block.shape[0])
-    _sum_segments(np.require(values, np.float32, ("C", "W")), offsets.astype(np.int64), totals)
-    return totals
+    return block.sum(axis=1, dtype=np.float64) if isinstance(block, np.ndarray) else block @ np.ones(block.shape[1])
 
 
 def check_droplets(matrix: Matrix, feature_count: int) -> None:

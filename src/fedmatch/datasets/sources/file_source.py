@@ -77,7 +77,7 @@ from fedmatch.datasets.sources.matrices import Matrix, RowSubset, StackedMatrix,
 from fedmatch.datasets.sources.panel import ColumnReport, PanelRequiredError
 from fedmatch.datasets.sources.row_numbers import are_row_numbers
 from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
-from fedmatch.datasets.sources.unmeasured import find_unmeasured_markers, is_batch_name
+from fedmatch.datasets.sources.unmeasured import MIN_FILE_SIZE, Grouping, find_unmeasured_markers, is_batch_name
 from fedmatch.datasets.sources.vocabulary import is_field_name
 from fedmatch.datasets.sources.zarr_chunks import MissingChunkError
 from fedmatch.errors import InputError, convert_read_error
@@ -400,21 +400,30 @@ class FileSource(CellSource):
             for name in column_names:
                 check_object_types(name, self.read_column(name).remove_unused_categories().categories)
 
-    def _read_batch_codes(self) -> Iterator[Array]:
+    def _read_groupings(self) -> Iterator[Grouping]:
+        if len(rows := self.get_file_rows()) > 1:
+            codes = np.repeat(np.arange(len(rows), dtype=np.int32), list(map(len, rows.values())))
+            yield Grouping("file", pd.Categorical.from_codes(codes, list(rows)), MIN_FILE_SIZE)
         for name in filter(is_batch_name, self.column_names):
             with suppress(InputError):  # An unreadable column is refused only where it is used.
-                yield self.read_column(name).codes
+                yield Grouping(name, self.read_column(name))
 
     def _check_unmeasured_markers(self) -> None:
         kept_names = {
             item.name for header in self._headers for item in header.assignments if item.reason == KEPT_REASON
         }
+        unkept = {
+            index: name
+            for index, name in enumerate(self.feature_names)
+            if kept_names.isdisjoint({name, re.sub(r" \(\d+\)$", "", name)})
+        }
         with _report_errors(self.path):
-            indices = find_unmeasured_markers(self._matrix, self.get_file_rows().values(), self._read_batch_codes())
-            names = [self.feature_names[index] for index in indices]
-            if names := [name for name in names if kept_names.isdisjoint({name, re.sub(r" \(\d+\)$", "", name)})]:
+            absences = find_unmeasured_markers(self._matrix, self._read_groupings())
+            if found := [item for item in absences if item.markers & unkept.keys()]:
+                names = [name for index, name in unkept.items() if any(index in item.markers for item in found)]
+                batches = " or ".join(dict.fromkeys(item.batch for item in found))
                 raise InputError(
-                    "these markers are zero throughout a batch of cells, so they seem not measured there: "
+                    f"these markers are zero throughout {batches}, so they seem not measured there: "
                     f"{', '.join(map(repr, names))}. Pass --drop-feature for each, --exclude for the batch, or "
                     "--keep-feature if the zeros are measurements"
                 )

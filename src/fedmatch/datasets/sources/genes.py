@@ -51,8 +51,8 @@ def extract_symbols(names: Sequence[str]) -> list[str]:
     return symbols
 
 
-def _find_unlike_columns(values: Array) -> tuple[Array, Array]:
-    """Return masks of the columns with numbers that the others cannot have, and of those that look like a score."""
+def _find_unlike_columns(values: Array) -> Array:
+    """Return a mask of the columns with numbers that the others cannot have, or with the levels of a score."""
     nonzero_counts, maxima = np.count_nonzero(values, axis=0), values.max(axis=0)
     is_tested = nonzero_counts >= _MIN_CELLS_PER_LEVEL
     fraction_shares = np.count_nonzero(values % 1, axis=0) / np.maximum(nonzero_counts, 1)
@@ -70,7 +70,7 @@ def _find_unlike_columns(values: Array) -> tuple[Array, Array]:
     is_bounded = np.count_nonzero(values == maxima, axis=0) >= np.maximum(_MIN_CELLS_PER_LEVEL, nonzero_counts / 5)
     is_bounded &= maxima > np.median(values.min(axis=0, where=values > 0, initial=np.inf)[values.any(axis=0)])
     is_constant = nonzero_counts >= _MIN_CELLS_PER_LEVEL * (np.count_nonzero(np.diff(values, axis=0), axis=0) + 1)
-    return is_impossible, select_rare(is_bounded | is_constant, is_bounded | is_constant)
+    return is_impossible | select_rare(is_bounded | is_constant, is_bounded | is_constant)
 
 
 def check_gene_columns(assignments: list[Assignment], sample_columns: Callable[[list[int]], Array]) -> None:
@@ -85,12 +85,9 @@ def check_gene_columns(assignments: list[Assignment], sample_columns: Callable[[
     sizes = np.bincount(blocks[genes])
     large_blocks = np.flatnonzero((sizes > _MAX_SCORE_COUNT) | (sizes == sizes.max()))
     outer = list(dict.fromkeys(genes[:_MAX_SCORE_COUNT] + genes[-_MAX_SCORE_COUNT:]))
-    masks = _find_unlike_columns(np.nan_to_num(sample_columns(outer)))
-    for index, is_impossible, is_score in zip(outer, *masks, strict=True):
+    for index, is_unlike in zip(outer, _find_unlike_columns(np.nan_to_num(sample_columns(outer))), strict=True):
         name = assignments[index].name
-        if is_impossible and not (is_gene_symbol(name) or get_marker(name) or _ENSEMBL_ID.search(name)):
-            assignments[index] = Assignment("annotation", name, "no known gene, and numbers that the genes lack")
-        elif is_impossible or is_score:
+        if is_unlike:
             assignments[index] = Assignment("unknown", name, "values unlike the other genes")
         elif not large_blocks[0] <= blocks[index] <= large_blocks[-1]:
             assignments[index] = Assignment("unknown", name, "separated from the other genes by annotations")

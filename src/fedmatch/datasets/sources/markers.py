@@ -254,8 +254,6 @@ class _Panel:
             return Assignment("annotation", label, "not named like the known markers")
         if not self._is_table:
             return Assignment("feature", name, "variable of the matrix")
-        if self._has_codes(item.values):
-            return Assignment("annotation", name, "integers among fractional intensities")
         return Assignment("unknown", name, "not in the marker table")
 
 

@@ -1,13 +1,15 @@
 """Finds markers that were not measured in some cells and were filled with zeros, as an outer join of panels does."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
+import pandas as pd
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.matrices import Matrix, RowSubset, densify, read_blocks, sample_blocks
+from fedmatch.datasets.sources.cell_file import list_names
+from fedmatch.datasets.sources.matrices import Matrix, densify, read_blocks, sample_blocks
 from fedmatch.datasets.sources.vocabulary import is_acquisition_name, split_words
 
 _BATCH_NAME = re.compile(
@@ -15,10 +17,9 @@ _BATCH_NAME = re.compile(
     r"( ?(id|name|number|key))?"
 )
 _SAMPLE_BLOCK_SIZE = 512
-_FILE_BLOCK_SIZE = 64
-_MIN_CELL_COUNT = 100
-_MIN_SMALL_BATCH_SIZE = 25
-"""Replaces `_MIN_CELL_COUNT` for a batch that is a file, or a tenth of a small source."""
+MIN_BATCH_SIZE = 100
+MIN_FILE_SIZE = 25
+"""Replaces `MIN_BATCH_SIZE` for a batch that is a file, or a tenth of a small source."""
 _MIN_REPORTED_DETECTION_RATE = 0.1
 _MIN_ZERO_RATE = 0.99
 """Below 1, because a run of zeros may extend beyond its batch by chance."""
@@ -48,29 +49,18 @@ _JOINT_EVIDENCE = (_Evidence(3, 0.95),)
 _SPARSE_JOINT_EVIDENCE = (_Evidence(4, 0.2, 0.8, 0.9),)
 
 
-class Detection(NamedTuple):
-    cell_counts: Array
-    """[batch]"""
-    nonzero_counts: Array
-    """[batch, marker]"""
+class Grouping(NamedTuple):
+    """A division of the cells into files, donors or batches."""
 
-    def compare_batches(self, min_cell_count: int) -> Iterable[tuple[Array, Array]]:
-        """Yield the detection rates in each batch and in all other cells, if both have `min_cell_count` cells."""
-        total_count, nonzero_totals = self.cell_counts.sum(), self.nonzero_counts.sum(axis=0)
-        for count, nonzero_counts in zip(self.cell_counts, self.nonzero_counts, strict=True):
-            if min(count, total_count - count) >= min_cell_count:
-                yield nonzero_counts / count, (nonzero_totals - nonzero_counts) / (total_count - count)
+    name: str
+    values: pd.Categorical
+    min_cell_count: int = MIN_BATCH_SIZE
 
 
-def _count_detections(batches: Iterable[Array]) -> Detection:
-    """Each of `batches` is a mask of the zeros in some cells."""
-    counts = [(len(is_zero), np.count_nonzero(~is_zero, axis=0)) for is_zero in batches]
-    return Detection(*map(np.array, zip(*counts, strict=True)))
-
-
-def _sample_zeros(matrix: Matrix, block_size: int) -> Array:
-    is_zero: Array = np.concatenate(list(map(densify, sample_blocks(matrix, block_size)))) == 0
-    return is_zero[~is_zero.all(axis=1)]
+class Absence(NamedTuple):
+    markers: set[int]
+    batch: str
+    """Describes the cells that lack them."""
 
 
 def _find_zero_runs(is_zero: Array, min_length: int) -> Array:
@@ -130,23 +120,30 @@ def _trim_run(is_zero: Array, is_member: Array) -> Array:
     if not is_member.any():
         return is_member
     trimmed = is_member & is_zero[:, is_zero[is_member].mean(axis=0) >= 0.95].all(axis=1)
-    trimmed = _find_zero_runs(trimmed, _MIN_SMALL_BATCH_SIZE)
+    trimmed = _find_zero_runs(trimmed, MIN_FILE_SIZE)
     return trimmed if np.count_nonzero(trimmed) >= 0.9 * np.count_nonzero(is_member) else is_member
 
 
-def _find_absent_markers(detection: Detection, min_cell_count: int, evidence: Sequence[_Evidence]) -> set[int]:
-    """Return the markers that only one batch lacks, if they satisfy an item of `evidence`."""
-    markers: set[int] = set()
-    for member_rates, other_rates in detection.compare_batches(min_cell_count):
-        is_absent = member_rates <= 1 - _MIN_ZERO_RATE
-        lower, upper = np.sort([member_rates[~is_absent], other_rates[~is_absent]], axis=0)
-        if any(
-            np.count_nonzero(other_rates[is_absent] >= item.detection_rate) >= item.marker_count
-            and np.count_nonzero(lower >= item.similarity * upper) >= item.similar_share * max(1, len(lower))
-            for item in evidence
-        ):
-            markers.update(np.flatnonzero(is_absent & (other_rates >= _MIN_REPORTED_DETECTION_RATE)).tolist())
-    return markers
+def _find_absent_markers(
+    cell_counts: Array, nonzero_counts: Array, is_member: Array, min_cell_count: int, evidence: Sequence[_Evidence]
+) -> set[int]:
+    """Return the markers that only the groups `is_member` lack, if they satisfy an item of `evidence`.
+
+    `nonzero_counts` has a row for each group, and a column for each marker.
+    """
+    if min(cell_counts[is_member].sum(), cell_counts[~is_member].sum()) < min_cell_count:
+        return set()
+    member_rates, other_rates = (
+        nonzero_counts[rows].sum(0) / cell_counts[rows].sum() for rows in (is_member, ~is_member)
+    )
+    is_absent = member_rates <= 1 - _MIN_ZERO_RATE
+    lower, upper = np.sort([member_rates[~is_absent], other_rates[~is_absent]], axis=0)
+    is_evident = any(
+        np.count_nonzero(other_rates[is_absent] >= item.detection_rate) >= item.marker_count
+        and np.count_nonzero(lower >= item.similarity * upper) >= item.similar_share * max(1, len(lower))
+        for item in evidence
+    )
+    return set(np.flatnonzero(is_evident & is_absent & (other_rates >= _MIN_REPORTED_DETECTION_RATE)).tolist())
 
 
 def is_batch_name(name: str) -> bool:
@@ -154,47 +151,41 @@ def is_batch_name(name: str) -> bool:
     return is_acquisition_name(name) or _BATCH_NAME.fullmatch(" ".join(split_words(name))) is not None
 
 
-def _compare_annotated_batches(matrix: Matrix, marker_count: int, annotations: Iterable[Array]) -> set[int]:
-    """Return the markers that some categories of `annotations` lack. Those are not read if no batch can lack any."""
+def _compare_groups(matrix: Matrix, marker_count: int, groupings: Iterable[Grouping]) -> Iterator[Absence]:
+    """`groupings` are not read if no group can lack a marker."""
     blocks = (densify(block) != 0 for block in read_blocks(matrix, marker_count))
     parts = [(np.packbits(is_detected, axis=1), is_detected.sum(axis=1)) for is_detected in blocks]
     bits, detected_counts = map(np.concatenate, zip(*parts, strict=True))
-    if np.count_nonzero((detected_counts > 0) & (detected_counts < marker_count)) < _MIN_CELL_COUNT:
-        return set()
+    if np.count_nonzero((detected_counts > 0) & (detected_counts < marker_count)) < MIN_FILE_SIZE:
+        return
     bits = bits[detected_counts > 0]
-    markers: set[int] = set()
-    for codes in annotations:
-        batches = codes[detected_counts > 0].astype(np.int32) + 1  # A missing value has the code -1.
-        batches[np.bincount(batches)[batches] < _MIN_SMALL_BATCH_SIZE] = -1
-        rows = np.argsort(batches)
-        batch_ids, starts = np.unique(batches[rows], return_index=True)
-        detection = _count_detections(
-            np.unpackbits(~part, axis=1, count=marker_count).view(bool) for part in np.split(bits[rows], starts[1:])
+    for name, values, min_cell_count in groupings:
+        groups = values.codes[detected_counts > 0].astype(np.int32) + 1  # A missing value has the code -1.
+        groups[np.bincount(groups)[groups] < MIN_FILE_SIZE] = -1
+        ids, cell_counts = np.unique(groups, return_counts=True)
+        group_bits = np.split(bits[np.argsort(groups)], np.cumsum(cell_counts)[:-1])
+        counts = np.array(
+            [np.unpackbits(part, axis=1, count=marker_count).sum(axis=0, dtype=int) for part in group_bits]
         )
-        # A panel usually covers several batches, such as donors, which are compared as one.
-        for is_member in np.unique((detection.nonzero_counts.T == 0) & (batch_ids >= 0), axis=0):
-            totals = (np.array([counts[is_member].sum(axis=0), counts[~is_member].sum(axis=0)]) for counts in detection)
-            markers |= _find_absent_markers(Detection(*totals), _MIN_CELL_COUNT, _ANNOTATION_EVIDENCE)
-    return markers
+        # A panel usually covers several groups, such as donors, which are compared as one.
+        for is_member in np.unique((counts.T == 0) & (ids >= 0), axis=0):
+            if markers := _find_absent_markers(cell_counts, counts, is_member, min_cell_count, _ANNOTATION_EVIDENCE):
+                yield Absence(
+                    markers, f"{name} {list_names(values.from_codes(ids[is_member] - 1, dtype=values.dtype).tolist())}"
+                )
 
 
-def find_unmeasured_markers(matrix: Matrix, files: Iterable[range], annotations: Iterable[Array]) -> list[int]:
-    """Return the columns that are zero throughout a file, a batch, consecutive rows, or rows with the same zeros.
-
-    Each of `annotations` has the code of each row's batch.
-    """
-    is_zero = _sample_zeros(matrix, _SAMPLE_BLOCK_SIZE)
-    min_count = min(_MIN_CELL_COUNT, max(_MIN_SMALL_BATCH_SIZE, len(is_zero) // 10))
-    subsets = (RowSubset(matrix, np.arange(rows.start, rows.stop)) for rows in files if rows)
-    detection = _count_detections(_sample_zeros(subset, _FILE_BLOCK_SIZE) for subset in subsets)
-    markers = _find_absent_markers(detection, _MIN_SMALL_BATCH_SIZE, _ANNOTATION_EVIDENCE)
-    markers |= _compare_annotated_batches(matrix, is_zero.shape[1], annotations)
+def find_unmeasured_markers(matrix: Matrix, groupings: Iterable[Grouping]) -> Iterator[Absence]:
+    """Yield the columns that are zero throughout a group, consecutive rows, or rows with the same zeros."""
+    is_zero = np.concatenate(list(map(densify, sample_blocks(matrix, _SAMPLE_BLOCK_SIZE)))) == 0
+    yield from _compare_groups(matrix, is_zero.shape[1], groupings)
+    is_zero = is_zero[~is_zero.all(axis=1)]
+    min_count = min(MIN_BATCH_SIZE, max(MIN_FILE_SIZE, len(is_zero) // 10))
     for column in is_zero.T:
         for is_member, evidence in (
             (_trim_run(is_zero, _find_zero_runs(column, min_count)), _RUN_EVIDENCE),
             (_find_joint_zeros(is_zero, column, min_count), _JOINT_EVIDENCE),
             (_find_sparse_joint_zeros(is_zero, column, min_count), _SPARSE_JOINT_EVIDENCE),
         ):
-            detection = _count_detections([is_zero[is_member], is_zero[~is_member]])
-            markers |= _find_absent_markers(detection, min_count, evidence)
-    return sorted(markers)
+            if markers := _find_absent_markers(np.ones(len(is_zero)), ~is_zero, is_member, min_count, evidence):
+                yield Absence(markers, "a batch of cells")
