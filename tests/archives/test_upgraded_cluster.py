@@ -68,10 +68,10 @@ def test_old_run_accepts_a_label_transfer(archive, client):
     assert load_result(archive.get_node_directory("protein"), run_id).obs["match_label"].notna().any()
 
 
-def test_old_run_releases_genes_only_if_its_dataset_has_caps_and_noise(archive, client):
+def test_old_run_releases_genes_only_if_its_dataset_has_the_present_caps_and_noise(archive, client):
     run_id, genes = archive.run_ids["succeeded"], [gene for _, gene in archive.links[:2]]
-    if archive.release < "0.3.0":
-        with pytest.raises(PolicyError, match="no cap and no noise"):
+    if archive.release < "0.4.0":
+        with pytest.raises(PolicyError, match="floor of release" if archive.release == "0.3.0" else "no cap and no"):
             client.impute_genes(run_id, genes)
         genes = []
     else:
@@ -174,7 +174,7 @@ def test_export_names_the_lost_releases_until_they_are_repeated(archive, client,
     run_command("site", "export", *options, "--accept-lost-releases")
     assert "lost_releases" in anndata.read_h5ad(tmp_path / "result.h5ad").uns["match"]
 
-    genes, releases_genes = [gene for _, gene in archive.links], archive.release >= "0.3.0"
+    genes, releases_genes = [gene for _, gene in archive.links], archive.release >= "0.4.0"
     for names in (genes[:3], genes[2:5]) if releases_genes else ():
         client.impute_genes(run_id, names)
     client.transfer_labels(run_id, "gaps")

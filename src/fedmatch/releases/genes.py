@@ -58,6 +58,11 @@ def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset
             f"the run's dataset has format version {dataset.format_version}, whose gene means have no cap and no "
             "noise; once the site has prepared it again, submit a new run and impute the genes for that"
         )
+    if dataset.has_weak_floors:
+        raise PolicyError(
+            "the run's dataset has the donor floor of release 0.3.0, under which one donor can dominate a gene's mean "
+            "and the noise can erase a gene; submit a new run on its successor and impute the genes for that"
+        )
     for gene in request.names:
         permissions.check_gene(gene)
 
