@@ -14,8 +14,9 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import psutil
@@ -33,10 +34,11 @@ from benchmarks.sites import add_size_arguments, draw_sites
 from benchmarks.wide_area import limit_link
 from fedmatch.cli.options import parse_sample_size
 from fedmatch.cli.progress import show_progress
-from fedmatch.client import Client
+from fedmatch.client import Client, RunPlan
 from fedmatch.deploy.consortium import prepare_sites, start_cluster
 from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
+from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.storage.layout import load_layout
@@ -46,12 +48,12 @@ from fedmatch.transport.config import NodeConfig
 
 DEFAULT_SEEDS = (10, 14, 7, 28)
 """Their busiest sites have 17, 17, 20 and 22 of the 40 runs: the median of all draws twice, then p90 and p98."""
-_SINGLE_RUN_COUNT = 3
+SINGLE_RUN_COUNT = 3
 _ROLES = ("site", "server", "shard")
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+def parse_arguments(description: str) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--directory", type=Path, help="keeps the prepared cluster, whose sizes later calls reuse")
     add_size_arguments(parser)
     parser.add_argument("--servers", type=int, default=1)
@@ -127,23 +129,22 @@ def read_max_upload_bytes(cluster: LocalCluster, run_ids: set[str]) -> int:
     return max(totals.values())
 
 
-def measure_burst(cluster: LocalCluster, scorer: ResultScorer, seed: int, arguments: argparse.Namespace) -> dict:
+def plan_burst(
+    cluster: LocalCluster, seed: int, arguments: argparse.Namespace
+) -> tuple[Client, list[tuple[str, str]], list[RunPlan]]:
+    """Restart the cluster, and return a client, the site pairs and their plans. The single runs come first."""
     cluster.stop_processes()
     start_cluster(cluster)
     if arguments.active_shards:
         cluster.stop_processes(cluster.list_names("shard")[arguments.active_shards :])
     client, sites = Client(cluster.directory), cluster.list_names("site")
-    pairs = draw_site_pairs(sites[0::2], sites[1::2], _SINGLE_RUN_COUNT + arguments.runs, seed)
+    pairs = draw_site_pairs(sites[0::2], sites[1::2], SINGLE_RUN_COUNT + arguments.runs, seed)
     plans = plan_runs(client, pairs, 1000 * seed, arguments.sample_size, links=get_links())
-    load_average = os.getloadavg()[0]
-    start_seconds = read_core_seconds(cluster)
-    burst = execute_runs(client, plans[_SINGLE_RUN_COUNT:])
-    core_seconds = {
-        role: (seconds - start_seconds[role]) / len(burst) for role, seconds in read_core_seconds(cluster).items()
-    }
-    single_runs = [execute_runs(client, [plan])[0] for plan in plans[:_SINGLE_RUN_COUNT]]
+    return client, pairs, plans
 
-    records = [client.get_record(plan.run_id) for plan in plans]
+
+def check_records(scorer: ResultScorer, records: list[RunRecord]) -> tuple[list[str], list[float]]:
+    """Print and return the violations, with the accuracy of each succeeded run at its protein site."""
     violations = [violation for record in records for violation in find_record_violations(record)]
     with ThreadPoolExecutor(min(count_cores(), 8)) as executor:
         succeeded = [record for record in records if record.has_result]
@@ -157,6 +158,21 @@ def measure_burst(cluster: LocalCluster, scorer: ResultScorer, seed: int, argume
     accuracies = [scores["protein"].accuracy for scores in all_scores]
     for violation in violations:
         print(violation, file=sys.stderr)
+    return violations, accuracies
+
+
+def measure_burst(cluster: LocalCluster, scorer: ResultScorer, seed: int, arguments: argparse.Namespace) -> dict:
+    client, pairs, plans = plan_burst(cluster, seed, arguments)
+    load_average = os.getloadavg()[0]
+    start_seconds = read_core_seconds(cluster)
+    burst = execute_runs(client, plans[SINGLE_RUN_COUNT:])
+    core_seconds = {
+        role: (seconds - start_seconds[role]) / len(burst) for role, seconds in read_core_seconds(cluster).items()
+    }
+    single_runs = [execute_runs(client, [plan])[0] for plan in plans[:SINGLE_RUN_COUNT]]
+
+    records = [client.get_record(plan.run_id) for plan in plans]
+    violations, accuracies = check_records(scorer, records)
     peak_bytes = {role: max(map(read_peak_rss_bytes, list_running_processes(cluster, role))) for role in _ROLES}
     status_seconds = measure_status_seconds(cluster, plans[0].run_id)
     for plan, record in zip(plans, records, strict=True):
@@ -164,7 +180,7 @@ def measure_burst(cluster: LocalCluster, scorer: ResultScorer, seed: int, argume
             client.remove_run(plan.run_id)
     return {
         "seed": seed,
-        "busiest_site_runs": count_busiest_site_runs(pairs[_SINGLE_RUN_COUNT:]),
+        "busiest_site_runs": count_busiest_site_runs(pairs[SINGLE_RUN_COUNT:]),
         "single_run_seconds": get_percentile(single_runs, 50),
         "burst_p50_seconds": get_percentile(burst, 50),
         "burst_p95_seconds": get_percentile(burst, 95),
@@ -203,14 +219,21 @@ def summarize_bursts(bursts: list[dict]) -> dict:
     )
 
 
-def main() -> int:
-    arguments = parse_arguments()
+@contextmanager
+def open_cluster(arguments: argparse.Namespace) -> Iterator[LocalCluster]:
+    """Yield the prepared cluster, and stop its processes on exit."""
     with ExitStack() as stack:
         directory = arguments.directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fedmatch-")))
         cluster = prepare_cluster(directory, arguments)
         for site in cluster.list_names("site") if arguments.wide_area else ():
             stack.enter_context(limit_link(get_node_directory(cluster.directory, site), 0.04, 100e6))
         stack.callback(cluster.stop_processes)
+        yield cluster
+
+
+def main() -> int:
+    arguments = parse_arguments(__doc__)
+    with open_cluster(arguments) as cluster:
         scorer = ResultScorer(cluster.directory)
         bursts = [measure_burst(cluster, scorer, seed, arguments) for seed in arguments.seed]
         restart_seconds = {role: measure_restart_seconds(cluster, cluster.list_names(role)[0]) for role in _ROLES}

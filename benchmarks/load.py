@@ -32,6 +32,9 @@ class RunResult:
     status: RunStatus
     seconds: float
     """From the start of the submit to the reply with the terminal state, at the client."""
+    started_at: float
+    """The Unix time of the start of the submit."""
+    submit_seconds: float
 
 
 def draw_site_pairs(
@@ -61,7 +64,7 @@ def plan_runs(
 
 
 def execute_run(client: Client, plan: RunPlan, timeout_seconds: float) -> RunResult:
-    start_time = time.monotonic()
+    start_time, started_at = time.monotonic(), time.time()
     while True:
         try:
             client.submit_plan(plan)
@@ -70,8 +73,9 @@ def execute_run(client: Client, plan: RunPlan, timeout_seconds: float) -> RunRes
             if time.monotonic() > start_time + timeout_seconds:
                 raise
             time.sleep(1)
+    submit_seconds = time.monotonic() - start_time
     status = client.wait_for_run(plan.run_id, timeout_seconds=timeout_seconds)
-    return RunResult(status, time.monotonic() - start_time)
+    return RunResult(status, time.monotonic() - start_time, started_at, submit_seconds)
 
 
 def execute_runs(client: Client, plans: Sequence[RunPlan], timeout_seconds: float = 900.0) -> list[RunResult]:
