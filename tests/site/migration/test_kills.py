@@ -33,5 +33,5 @@ def test_site_of_the_first_release_exports_after_a_kill_at_any_point(tmp_path):
     expected = finish_migration(layout)
     assert len(states) > 30
     for directory in states:
-        assert_same_export(load_result(directory, archive.run_ids["released"]), export)
+        assert_same_export(load_result(directory, archive.run_ids["released"], offline=True), export)
         assert finish_migration(load_layout(directory)) == expected, directory
