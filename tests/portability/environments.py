@@ -24,7 +24,7 @@ def _install_project(python, *options, **variables):
     run_command(
         *install, "--reinstall-package", "fedmatch", *options, "--requirement", "pyproject.toml", ".", **variables
     )
-    run_command(*install, "pytest", "hypothesis", "flowio")
+    run_command(*install, "pytest", "pytest-timeout", "hypothesis", "flowio")
     return python
 
 
