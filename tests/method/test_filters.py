@@ -191,17 +191,15 @@ def test_a_quadrant_without_its_t_cells_leaves_those_of_the_partner_unmatched(ti
     assert get_matched_share(run, "rna", rna.labels == "T/NK") < 0.1
 
 
-ABSENT_TYPE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a region matches the partner's cells of a type that it lacks"
+UNLABELLED_T_CELLS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the region keeps 1,315 unlabelled cells whose markers call them T"
 )
 REGION_AS_TYPES = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a region that is given as types leaves half of the tumour unmatched"
 )
 
 
-@pytest.mark.parametrize(
-    "is_region", [pytest.param(False, marks=REGION_AS_TYPES), pytest.param(True, marks=ABSENT_TYPE)]
-)
+@pytest.mark.parametrize("is_region", [pytest.param(False, marks=REGION_AS_TYPES), True])
 def test_a_quadrant_without_its_t_cells_leaves_only_those_of_the_partner_unmatched(tissues, breast, is_region):
     """Release 0.4.0 met both limits in one run."""
     protein, rna = breast
@@ -211,12 +209,33 @@ def test_a_quadrant_without_its_t_cells_leaves_only_those_of_the_partner_unmatch
     assert get_matched_share(run, "rna", rna.labels == "Tumour") > 0.9
 
 
-@pytest.mark.parametrize("is_region", [False, pytest.param(True, marks=ABSENT_TYPE)])
+@pytest.mark.parametrize("is_region", [False, pytest.param(True, marks=UNLABELLED_T_CELLS)])
 def test_a_filter_without_a_minority_type_leaves_it_unmatched_at_the_partner(tissues, spleen, is_region):
     protein, rna = spleen
     region = find_quadrant(protein, [False, False]) & (protein.labels != "T")
     run = match_tissues(protein, rna, tissues.read_links(SPLEEN), is_region=is_region, protein=region)
     assert get_matched_share(run, "rna", rna.labels == "T") < 0.25
+
+
+@pytest.mark.parametrize("quadrant", [(False, False), (True, True)])
+def test_a_region_without_labelled_or_unlabelled_t_cells_leaves_those_of_the_partner_unmatched(
+    tissues, spleen, quadrant
+):
+    protein, rna = spleen
+    region = find_quadrant(protein, quadrant) & ~np.isin(protein.labels, ["T", "unlabelled"])
+    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), is_region=True, protein=region)
+    assert get_matched_share(run, "rna", rna.labels == "T") < 0.1
+    assert get_matched_share(run, "rna", rna.labels == "B") > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="spillover selects more than traces of the T meta-cells")
+def test_a_group_of_donors_without_its_rare_t_cells_leaves_those_of_the_partner_unmatched(tissues, carcinoma):
+    protein, rna = carcinoma
+    donors = tissues.read_donors("mibi_dcis", "protein")[protein.dataset.cell_order]
+    order = np.random.default_rng(0).permutation(np.unique(donors))
+    region = np.isin(donors, order[len(order) // 2 :]) & ~find_cells(protein, "CD4 T", "CD8 T")
+    run = match_tissues(protein, rna, tissues.read_links("mibi_dcis"), is_region=True, protein=region)
+    assert get_matched_share(run, "rna", find_cells(rna, "CD4 T", "CD8 T")) < 0.25
 
 
 def test_a_type_filter_without_a_subtype_leaves_it_unmatched_at_the_partner(tissues, blood):
@@ -235,11 +254,12 @@ def test_a_type_filter_without_a_type_with_noisy_labels_leaves_it_unmatched_at_t
     assert get_matched_share(run, "rna", is_myeloid[1]) < 0.25
 
 
-def test_a_region_with_only_the_spillover_of_a_lineage_leaves_most_of_that_lineage_unmatched(tissues, breast):
+@pytest.mark.parametrize("quadrant", [(False, True), (True, False)])
+def test_a_region_with_only_the_spillover_of_a_lineage_leaves_that_lineage_unmatched(tissues, breast, quadrant):
     protein, rna = breast
-    region = find_quadrant(protein, [False, False]) & (protein.labels != "T/NK")
+    region = find_quadrant(protein, quadrant) & (protein.labels != "T/NK")
     run = match_tissues(protein, rna, tissues.read_links("mibi_breast"), is_region=True, protein=region)
-    assert get_matched_share(run, "rna", rna.labels == "T/NK") < 0.3
+    assert get_matched_share(run, "rna", rna.labels == "T/NK") < 0.1
     assert get_matched_share(run, "rna", rna.labels == "Tumour") > 0.9
 
 
