@@ -74,9 +74,15 @@ class LedgerWorker:
         return future
 
     async def wait_for_result(self, future: asyncio.Future[_Result]) -> _Result:
-        """Raise `BlockedLedgerError` if the disk blocks. Neither that nor a cancellation stops the operation."""
-        while not (await asyncio.wait([future], timeout=_POLL_SECONDS))[0]:
-            self.check_not_blocked()
+        """Return the result once the callbacks of `future` have applied it to the server's memory.
+
+        Raise `BlockedLedgerError` if the disk blocks. Neither that nor a cancellation stops the operation.
+        """
+        is_applied = asyncio.Event()  # After a timeout, `future` can be done although its callbacks have not run.
+        future.add_done_callback(lambda _: is_applied.set())
+        while not is_applied.is_set():
+            if not (await asyncio.wait([future], timeout=_POLL_SECONDS))[0]:
+                self.check_not_blocked()
         return future.result()
 
     async def call(self, operation: Callable[..., _Result], *arguments: Any) -> _Result:
