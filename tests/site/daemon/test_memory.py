@@ -20,6 +20,7 @@ from fedmatch.site.daemon.runs import RunQueue
 from fedmatch.site.daemon.service import serve_site
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.storage.files import lock_directory
 from fedmatch.synthetic.writer import simulate_pair
 from fedmatch.transport.config import NodeConfig
 from tests.system.commands import run_command, wait_until
@@ -71,6 +72,7 @@ def serve_and_erase(tmp_path, erasure):
         await asyncio.to_thread(check_erasure)
         task.cancel()
 
+    lock_directory(layout.directory)  # The commands tell by this lock that the site serves.
     cluster.start_processes(["server-1", "shard-1", "protein"])
     try:
         asyncio.run(serve_during_check())
