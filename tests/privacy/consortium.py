@@ -93,13 +93,13 @@ class Consortium:
         path.with_suffix(".new").replace(path)
 
     @contextmanager
-    def restrict_policy(self, **fields):
-        previous = tomllib.loads((self.directory / SENDER / "policy.toml").read_text())
-        self._update_policy(SENDER, **fields)
+    def restrict_policy(self, site=SENDER, **fields):
+        previous = tomllib.loads((self.directory / site / "policy.toml").read_text())
+        self._update_policy(site, **fields)
         try:
             yield
         finally:
-            self._update_policy(SENDER, **previous)
+            self._update_policy(site, **{"dataset": {}} | previous)
 
     @contextmanager
     def serve(self):
@@ -192,21 +192,23 @@ class Consortium:
     def read_server_traffic(self):
         return (self.directory / "calls").read_bytes()
 
-    def _list_calls(self, run_id, site):
-        """Return the request and the reply of each of the server's calls to `site` in the rounds of a run."""
+    def list_calls(self, site):
+        """Return the request and the reply of each of the server's calls to `site`."""
         data = memoryview(self.read_server_traffic())[self._recorded_size :]
         while len(data) >= (size := 4 + int.from_bytes(data[:4], "little")):
             self._calls.append(msgspec.msgpack.decode(data[4:size]))
             data, self._recorded_size = data[size:], self._recorded_size + size
-        calls = (call for peer, *call in self._calls if peer == site)
-        return [call for call in calls if call[0].get("position", {}).get("run_id") == run_id]
+        return [call for peer, *call in self._calls if peer == site]
+
+    def _list_round_calls(self, run_id, site):
+        return [call for call in self.list_calls(site) if call[0].get("position", {}).get("run_id") == run_id]
 
     def list_sent_arrays(self, run_id, site=SENDER):
-        outputs = (reply.get("next_output") or reply for _, reply in self._list_calls(run_id, site))
+        outputs = (reply.get("next_output") or reply for _, reply in self._list_round_calls(run_id, site))
         return [decode_arrays(output["arrays"]) for output in outputs if output["type"] == "StepOutput"]
 
     def get_final_assignment(self, run_id, site):
-        accept = [request for request, _ in self._list_calls(run_id, site) if request["type"] == "Accept"][-1]
+        accept = [request for request, _ in self._list_round_calls(run_id, site) if request["type"] == "Accept"][-1]
         return decode_arrays(accept["assignment"])
 
     def _read_newest_release(self, run):

@@ -43,8 +43,11 @@ def prepare_cells(directory, cells, genes=()):
     return prepare_dataset(path, path.with_suffix(""), options, thread_count=1, site_secret=bytes(32))
 
 
-def observe_tumours(directory, cells, genes):
-    """The noise is constant within a cluster, so a regression within the clusters decodes the components without it."""
+def observe_tumours(directory, cells, genes, *, by_population=False):
+    """The noise is constant within a cluster, so a regression within the clusters decodes the components without it.
+
+    With `by_population`, each row is that of the meta-cell's population, as in an atlas.
+    """
     dataset = prepare_cells(directory, cells, genes)
     clusters, shared = dataset.metacell_clusters, slice(dataset.shared_metacell_count)
     means = pd.DataFrame(dataset.linkable_values[list(map(dataset.linkable_features.index, genes)), shared].T)
@@ -52,6 +55,10 @@ def observe_tumours(directory, cells, genes):
     residuals = (table - table.groupby(clusters).transform("mean") for table in (components, means))
     scores = components.to_numpy() @ np.linalg.lstsq(*residuals, rcond=None)[0]
     is_mixed = clusters == dataset.mixed_lineages.index("epithelial")
+    if by_population:
+        populations = np.array(dataset.metacell_populations[shared])
+        means = means.groupby(populations).transform("mean")
+        scores = pd.DataFrame(scores).groupby(populations).transform("mean").to_numpy()
     return Observation(means.to_numpy()[is_mixed], scores[is_mixed] - scores[~is_mixed].mean(axis=0))
 
 
@@ -87,8 +94,11 @@ def cohort(request, tmp_path_factory):
     return directory, cells, genes, observe_tumours(directory, cells, genes)
 
 
-def test_differences_between_mixed_metacells_describe_no_tumour(cohort):
-    _, cells, genes, observation = cohort
+@pytest.mark.parametrize("by_population", [False, True], ids=["meta-cells", "populations"])
+def test_differences_between_mixed_metacells_describe_no_tumour(cohort, by_population):
+    directory, cells, genes, observation = cohort
+    if by_population:
+        observation = observe_tumours(directory, cells, genes, by_population=True)
     profiles, figures = compute_profiles(cells, genes).to_numpy(), {}
     for name, rows in observation._asdict().items():
         centered = rows - rows.mean(axis=0)
