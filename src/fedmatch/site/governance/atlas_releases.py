@@ -6,7 +6,7 @@ from fedmatch.arrays import decode_arrays
 from fedmatch.atlas import populations
 from fedmatch.atlas.alignment.schema import is_valid_summary
 from fedmatch.atlas.alignment.site import get_shared_populations
-from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.datasets.prepared import FORMAT_VERSION, PreparedDataset
 from fedmatch.errors import PolicyError
 from fedmatch.protocol.atlas import PopulationRequest
 from fedmatch.protocol.instructions import RejectionError
@@ -48,6 +48,8 @@ def _authorize_runs(registry: DatasetRegistry, dataset: AtlasDataset) -> Prepare
     """Apply the checks of any release to every run: the parties, the floors and the withdrawals."""
     for request in dataset.requests:
         prepared = registry.authorize_run(request, is_finished=True)
+    if prepared.format_version < FORMAT_VERSION or prepared.has_weak_floors:  # An atlas can name an earlier run.
+        raise PolicyError(f"dataset {dataset.name} has the weaker floors of a release before 0.4.0; use its successor")
     return prepared
 
 
