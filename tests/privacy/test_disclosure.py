@@ -9,6 +9,7 @@ import os
 import stat
 from contextlib import suppress
 
+import msgspec
 import numpy as np
 import pandas as pd
 import pytest
@@ -413,12 +414,16 @@ def test_gene_that_may_not_be_released_cannot_be_linked(consortium, run, genes):
 
 
 def test_server_cannot_read_releases(consortium, run, released):
+    earlier_size = len(consortium.read_server_traffic())
     names = set(consortium.receive_labels(run, "label")[0]) - {""}
     rows = released[MARKER_GENES].to_numpy(np.float16)
     traffic = consortium.read_server_traffic()
     assert len(names) > 1 and run.get_first_summary()["links"].tobytes() in traffic
+    # The filters of other tests' runs name labels.
+    run_traffic = traffic[earlier_size:] + msgspec.msgpack.encode(consortium._list_round_calls(run.run_id, SENDER))
+    assert b"ciphertext" in run_traffic
     check_figures(
-        label_names=(np.mean([name.encode() in traffic for name in names]), 0),
+        label_names=(np.mean([name.encode() in run_traffic for name in names]), 0),
         gene_rows=(np.mean([row.tobytes() in traffic for row in rows[:20]]), 0),
     )
 
