@@ -4,7 +4,7 @@ from tests.privacy.cohorts import LINKS, PANEL_CELL_COUNT, create_protein_cells
 from tests.privacy.consortium import PARTNER, SENDER, Consortium
 
 
-@pytest.fixture(scope="package")
+@pytest.fixture(scope="module")
 def consortium(tmp_path_factory):
     with Consortium(tmp_path_factory.mktemp("disclosure"), LINKS).serve() as consortium:
         for site in (PARTNER, SENDER):  # Links that are chosen to probe the data lower a run's quality.
