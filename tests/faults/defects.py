@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from fedmatch.arrays import decode_arrays, encode_arrays
 from fedmatch.errors import UnavailableError
@@ -100,16 +101,16 @@ def encode_cell_indices():
     from fedmatch.site.daemon.computation import EncodedModel
 
     def compute_leaking_step(model, partner_arrays):
-        encoded_arrays, is_summary = compute_step(model, partner_arrays)
-        if not is_summary:
-            return encoded_arrays, is_summary
-        arrays = {name: array.copy() for name, array in decode_arrays(encoded_arrays).items()}
+        output = compute_step(model, partner_arrays)
+        if not output.is_summary:
+            return output
+        arrays = {name: array.copy() for name, array in decode_arrays(output.arrays).items()}
         bits = np.unpackbits(model._model._dataset.cell_order[:16].astype("<u2").view(np.uint8))
         values = max(arrays.values(), key=np.size).reshape(-1)[: len(bits)]
         values -= np.sign(values) * (values % 2 != bits)
-        return encode_arrays(arrays), is_summary
+        return replace(output, arrays=encode_arrays(arrays))
 
-    compute_step, EncodedModel.compute_step = EncodedModel.compute_step, compute_leaking_step
+    compute_step, EncodedModel._compute_step = EncodedModel._compute_step, compute_leaking_step
 
 
 def rescan_without_prices():

@@ -5,11 +5,12 @@ server and site processes carry instructions out on sockets and disks; the simul
 """
 
 from collections.abc import Generator
-from typing import Any, Protocol, TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
 from fedmatch.errors import FedmatchError
+from fedmatch.protocol.calls import Call
 from fedmatch.protocol.messages import RejectionKind, RunMessage, Solve
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import Side
@@ -69,28 +70,17 @@ class Checkpoint(msgspec.Struct, frozen=True):
     state: bytes
 
 
-class RoundComputation(Protocol):
-    """A site's side of one round of the method, on encoded arrays."""
-
-    def compute_step(self, partner_arrays: bytes) -> tuple[bytes, bool]:
-        """Return the arrays of the next step, and whether they are the summary."""
-
-    def compute_state(self, assignment: bytes) -> bytes:
-        """Return the state from which the next round starts."""
-
-
 class CheckRequest(Instruction, frozen=True):
     """Raise `RejectionError` unless the site's policy, datasets and algorithm version allow the run."""
 
     record: RunRecord
 
 
-class StartRound(Instruction, frozen=True):
-    """Result: a `RoundComputation`. `state` is None in round 0."""
+class Compute(Instruction, frozen=True):
+    """Result: the `CallOutput` of the run's model."""
 
     record: RunRecord
-    round_index: int
-    state: bytes | None
+    call: Call
 
 
 class ListCheckpoints(Instruction, frozen=True):

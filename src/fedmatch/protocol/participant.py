@@ -13,8 +13,8 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from fedmatch.protocol import instructions, messages
-from fedmatch.protocol.instructions import Checkpoint, Procedure, RejectionError, RoundComputation
+from fedmatch.protocol import calls, instructions, messages
+from fedmatch.protocol.instructions import Checkpoint, Procedure, RejectionError
 from fedmatch.protocol.messages import Position, StepOutput
 from fedmatch.protocol.records import OutcomeStage, RunRecord
 from fedmatch.protocol.spec import PARTNER_SIDES, Side
@@ -24,7 +24,6 @@ from fedmatch.protocol.versions import compute_digest, compute_version
 @dataclass
 class _Round:
     start: Position
-    computation: RoundComputation
     outputs: list[StepOutput] = field(default_factory=list)
     """The output of each step so far, kept to answer repeated requests."""
     input_digests: list[str] = field(default_factory=list)
@@ -76,16 +75,17 @@ class Participant:
             raise RejectionError("out_of_sync", f"no checkpoint of round {round_index} has version {version}")
         return checkpoint
 
-    def _start_round(self, position: Position, state: bytes | None) -> Procedure[StepOutput]:
-        self._round = None
-        computation = yield instructions.StartRound(self.record, position.round_index, state)
-        return self._advance_round(_Round(position, computation), b"")
+    def _compute_call(self, call: calls.Call) -> Procedure[calls.CallOutput]:
+        self._round = None  # A computation that raises an exception cannot continue.
+        return (yield instructions.Compute(self.record, call))
 
-    def _advance_round(self, current: _Round, partner_arrays: bytes) -> StepOutput:
-        self._round = None  # A computation that raised an exception cannot continue.
+    def _start_round(self, position: Position, state: bytes | None) -> Procedure[StepOutput]:
+        output = yield from self._compute_call(calls.StartRound(position.round_index, state))
+        return self._append_step(_Round(position), b"", output)
+
+    def _append_step(self, current: _Round, partner_arrays: bytes, output: calls.CallOutput) -> StepOutput:
         position = replace(current.start, step_index=len(current.outputs))
-        arrays, is_summary = current.computation.compute_step(partner_arrays)
-        current.outputs.append(StepOutput(position, arrays, is_summary, compute_digest(arrays)))
+        current.outputs.append(StepOutput(position, output.arrays, output.is_summary, compute_digest(output.arrays)))
         current.input_digests.append(compute_digest(partner_arrays))
         self._round = current
         return current.outputs[-1]
@@ -111,7 +111,8 @@ class Participant:
                 return current.outputs[position.step_index]
             self._round = None  # One of the two inputs is wrong, so the round starts again.
         elif position.step_index == len(current.outputs) and not current.outputs[-1].is_summary:
-            return self._advance_round(current, message.partner_arrays)
+            output = yield from self._compute_call(calls.ContinueRound(message.partner_arrays))
+            return self._append_step(current, message.partner_arrays, output)
         raise RejectionError("out_of_sync", f"{position} does not follow the steps computed so far")
 
     def _accept_assignment(self, message: messages.Accept) -> Procedure[messages.Accepted]:
@@ -121,7 +122,6 @@ class Participant:
             raise RejectionError("out_of_sync", f"{position} does not follow a summary")
         yield from self._store_record(message.record)
         self._check_not_stopped()
-        self._round = None
         own_digests = [output.digest for output in current.outputs] + [compute_digest(message.assignment)]
         partner_digests = [
             *current.input_digests[1:],
@@ -130,13 +130,13 @@ class Participant:
         ]
         transcripts = {self._side: own_digests, PARTNER_SIDES[self._side]: partner_digests}
         version = compute_version(position.round_index, current.start.parent_version, transcripts, message.report)
-        state = current.computation.compute_state(message.assignment)
-        checkpoint = Checkpoint(position.round_index, version, message.report.is_final, state)
+        output = yield from self._compute_call(calls.FinishRound(message.assignment, message.report.is_final))
+        checkpoint = Checkpoint(position.round_index, version, message.report.is_final, output.state)
         yield instructions.WriteCheckpoint(position.run_id, checkpoint)
         if checkpoint.is_final:
             return messages.Accepted(position, version, None)
         next_position = Position(position.run_id, position.round_index + 1, version, 0)
-        return messages.Accepted(position, version, (yield from self._start_round(next_position, state)))
+        return messages.Accepted(position, version, self._append_step(_Round(next_position), b"", output))
 
     def _finish_run(self, message: messages.Finish) -> Procedure[messages.Finished]:
         yield from self._store_record(message.record)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fedmatch.pki.authority import install_crl, issue_node, revoke_node
 from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol import messages
+from fedmatch.protocol.calls import CallOutput
 from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import RunCommand, RunRecord, Signed, merge_records
 from fedmatch.protocol.spec import ALGORITHM_VERSION
@@ -28,7 +29,7 @@ def host(archive):
     layout = load_layout(archive.get_node_directory("rna"))
     registry = SimpleNamespace(check_not_superseded=lambda request: None, authorize_run=lambda *_, **__: None)
     egress = SimpleNamespace(authorize_message=lambda message, *_: message)
-    model = SimpleNamespace(start_round=lambda *_: None, compute_step=lambda _: (b"scores", False))
+    model = SimpleNamespace(execute_call=lambda _: CallOutput(b"scores"))
     ledger, verifier = SiteLedger(layout), RecordVerifier(layout.directory)
     yield SiteHost("rna", ledger, RunStorage(layout), registry, egress, verifier, lambda *_: None, lambda *_: model)
     ledger.close()

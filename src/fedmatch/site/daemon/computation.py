@@ -6,13 +6,15 @@ from contextlib import AbstractContextManager, nullcontext
 from typing import NamedTuple, Protocol
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedmatch.arrays import Arrays, decode_arrays, encode_arrays
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.method.site.dataset import Selection
 from fedmatch.method.site.model import SiteModel
 from fedmatch.method.site.rounds import Steps, finish_round
-from fedmatch.protocol.instructions import RejectionError, RoundComputation
+from fedmatch.protocol import calls
+from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.spec import Spec
 from fedmatch.results.encoding import encode_result
 from fedmatch.system import create_thread_pool
@@ -25,12 +27,10 @@ class ModelLostError(Exception):
     """The `RunModel` cannot compute any more. A new one can continue from the last checkpoint."""
 
 
-class RunModel(RoundComputation, Protocol):
-    """A site's side of one run. It has at most one round in progress."""
+class RunModel(Protocol):
+    """A site's side of one run."""
 
-    def start_round(self, round_index: int, state: bytes | None) -> None: ...
-
-    def compute_result(self, state: bytes) -> bytes: ...
+    def execute_call(self, call: calls.Call) -> calls.CallOutput: ...
 
 
 class Executors(NamedTuple):
@@ -59,28 +59,40 @@ def create_model(
 class EncodedModel:
     """The `RunModel` that computes in this process."""
 
+    _round_index: int
     _steps: Steps
 
     def __init__(self, executors: Executors, dataset: PreparedDataset, spec: Spec, selection: Selection | None) -> None:
         self._model = create_model(dataset, spec, executors.cells, selection)
         self._executors = executors
 
-    def start_round(self, round_index: int, state: bytes | None) -> None:
-        self._steps = self._model.run_round(round_index, self._decode_state(state) if state else {})
+    def execute_call(self, call: calls.Call) -> calls.CallOutput:
+        match call:
+            case calls.StartRound(round_index, state):
+                return self._start_round(round_index, state)
+            case calls.ContinueRound(partner_arrays):
+                return self._compute_step(partner_arrays)
+            case calls.FinishRound(assignment, is_final):
+                state = encode_arrays(finish_round(self._steps, decode_arrays(assignment)) | self._model.input_digests)
+                step = calls.CallOutput() if is_final else self._start_round(self._round_index + 1, state)
+                return replace(step, state=state)
+            case calls.ComputeResult(state):
+                if self._executors.results is None:
+                    return self._compute_result(state)
+                return self._executors.results.submit(self._compute_result, state).result()
 
-    def compute_step(self, partner_arrays: bytes) -> tuple[bytes, bool]:
+    def _start_round(self, round_index: int, state: bytes | None) -> calls.CallOutput:
+        self._round_index = round_index
+        self._steps = self._model.run_round(round_index, self._decode_state(state) if state else {})
+        return self._compute_step(b"")
+
+    def _compute_step(self, partner_arrays: bytes) -> calls.CallOutput:
         with self._executors.step_limit:
             message = self._steps.send(decode_arrays(partner_arrays)) if partner_arrays else next(self._steps)
-        return encode_arrays(message.arrays), message.is_summary
+        return calls.CallOutput(encode_arrays(message.arrays), message.is_summary)
 
-    def compute_state(self, assignment: bytes) -> bytes:
-        return encode_arrays(finish_round(self._steps, decode_arrays(assignment)) | self._model.input_digests)
-
-    def compute_result(self, state: bytes) -> bytes:
-        def compute_bytes() -> bytes:
-            return encode_result(self._model.compute_result(self._decode_state(state)))
-
-        return self._executors.results.submit(compute_bytes).result() if self._executors.results else compute_bytes()
+    def _compute_result(self, state: bytes) -> calls.CallOutput:
+        return calls.CallOutput(encode_result(self._model.compute_result(self._decode_state(state))))
 
     def _decode_state(self, state: bytes) -> Arrays:
         """Return the arrays of a checkpoint, or raise `RejectionError` if it was computed from other inputs."""

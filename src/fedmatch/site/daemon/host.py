@@ -14,6 +14,7 @@ from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.method.site.dataset import Selection
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import instructions, messages
+from fedmatch.protocol.calls import ComputeResult
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import RunRecord, advance_outcome
@@ -165,9 +166,8 @@ class SiteHost:
                 return self.store_records([record], is_pushed=True)[0]
             case instructions.CheckRequest(record):
                 return self._check_request(record)
-            case instructions.StartRound(record, round_index, state):
-                (model := self._get_model(context, record)).start_round(round_index, state)
-                return model
+            case instructions.Compute(record, call):
+                return self._get_model(context, record).execute_call(call)
             case instructions.WriteResult(record, checkpoint):
                 return self._write_result(context, record, checkpoint)
         with self.disk_timer.track_operation():
@@ -266,7 +266,7 @@ class SiteHost:
     def _write_result(self, context: RunContext, record: RunRecord, checkpoint: instructions.Checkpoint) -> None:
         result = None
         if self.storage.read_result(record.run_id, checkpoint.version) is None:
-            result = self._get_model(context, record).compute_result(checkpoint.state)
+            result = self._get_model(context, record).execute_call(ComputeResult(checkpoint.state)).arrays
         with self.disk_timer.track_operation():
             if result is not None:
                 self.storage.write_result(record.run_id, checkpoint.version, result)

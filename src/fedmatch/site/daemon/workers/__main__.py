@@ -64,14 +64,14 @@ class _Worker:
             os._exit(1)
 
     def _serve_run(self, descriptor: int) -> None:
-        """Each request is a list of calls of the run's model. The reply is the last result, or the exception."""
+        """Each request is a call of the run's model. The reply is its output, or the exception."""
         channel, model = Channel(socket.socket(fileno=descriptor)), None
         with suppress(OSError):
             digest, spec, selection = channel.receive_object()
-            while calls := channel.receive_object():
+            while call := channel.receive_object():
                 try:
                     model = model or EncodedModel(self._executors, self._get_view(digest), spec, selection)
-                    channel.send_object([call(model) for call in calls][-1])
+                    channel.send_object(model.execute_call(call))
                 except Exception as error:
                     error.add_note(traceback.format_exc())
                     channel.send_object(error)

@@ -4,13 +4,13 @@ import socket
 import subprocess
 import sys
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
-from operator import methodcaller
 from pathlib import Path
 from typing import Any
 
 from fedmatch.method.site.dataset import Selection
+from fedmatch.protocol.calls import Call, CallOutput
 from fedmatch.protocol.spec import Spec
 from fedmatch.site.daemon.computation import ModelLostError
 from fedmatch.site.daemon.workers.channel import HEARTBEAT_SECONDS, Channel
@@ -60,29 +60,15 @@ class RemoteModel:
     def __init__(self, worker: WorkerProcess, dataset_digest: str, spec: Spec, selection: Selection | None) -> None:
         self._worker, self._inputs = worker, (dataset_digest, spec, selection)
         self._channel: Channel | None = None
-        self._deferred_calls: list[Callable[[Any], Any]] = []
         worker.dataset_digests.add(dataset_digest)
         worker.models.add(self)
 
-    def start_round(self, round_index: int, state: bytes | None) -> None:
-        self._deferred_calls = [methodcaller("start_round", round_index, state)]
-
-    def compute_step(self, partner_arrays: bytes) -> tuple[bytes, bool]:
-        return self._call_worker(methodcaller("compute_step", partner_arrays))
-
-    def compute_state(self, assignment: bytes) -> bytes:
-        return self._call_worker(methodcaller("compute_state", assignment))
-
-    def compute_result(self, state: bytes) -> bytes:
-        return self._call_worker(methodcaller("compute_result", state))
-
-    def _call_worker(self, call: Callable[[Any], Any]) -> Any:
-        calls, self._deferred_calls = [*self._deferred_calls, call], []
+    def execute_call(self, call: Call) -> CallOutput:
         try:
             if self._channel is None:
                 self._channel = self._worker.open_channel()
                 self._channel.send_object(self._inputs)
-            self._channel.send_object(calls)
+            self._channel.send_object(call)
             reply = self._channel.receive_object()
         except OSError as error:
             raise ModelLostError("the run's worker process has ended") from error
