@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fedmatch.atlas.label_map import LabelSenders
-from fedmatch.cli.exit_codes import ExitCode
+from fedmatch.cli.exit_codes import get_wait_exit_code
 from fedmatch.cli.options import (
     ClusterDirectory,
     JsonFlag,
@@ -19,7 +19,9 @@ from fedmatch.cli.options import (
     NodeDirectory,
     SampleSize,
     Seed,
+    Timeout,
     parse_sample_size,
+    print_fields,
     print_json,
     print_warning,
 )
@@ -90,7 +92,7 @@ def _print_status(status: AtlasStatus, as_json: bool, has_all_runs: bool = False
         "reason": status.reason,
         "runs": _describe_progress(status),
     }
-    print(*(f"{name}: {value}" for name, value in fields.items() if value), sep="\n")
+    print_fields(fields)
     runs = [run for run in status.runs if has_all_runs or run.reason or run.warning or run.notice]
     for run in runs if has_all_runs else runs[:_MAX_LISTED_RUN_COUNT]:
         print(f"  {_describe_run(run)}")
@@ -206,15 +208,14 @@ class _ProgressPrinter:
 def wait_for_atlas(
     name: _Name,
     cluster: ClusterDirectory,
-    timeout_seconds: Annotated[float | None, typer.Option("--timeout", min=0, help="In seconds.")] = None,
+    timeout_seconds: Timeout = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Wait for an atlas to end. Exits with 0 if it succeeded, 4 if it did not, and 5 after the timeout."""
     on_progress = None if as_json else _ProgressPrinter()
     status = Client(cluster).wait_for_atlas(name, timeout_seconds=timeout_seconds, on_progress=on_progress)
     _print_status(status, as_json)
-    if status.state != "succeeded":
-        raise typer.Exit(ExitCode.RUN_NOT_SUCCEEDED if status.is_terminal else ExitCode.TIMEOUT)
+    raise typer.Exit(get_wait_exit_code(status.state, status.is_terminal))
 
 
 def _check_output_path(path: Path, suffix: str, force: bool) -> None:

@@ -23,5 +23,10 @@ _EXIT_CODES = {
 }
 
 
+def get_wait_exit_code(state: str, is_terminal: bool) -> int:
+    """Return the exit code of a command that has waited for a run or an atlas."""
+    return 0 if state == "succeeded" else ExitCode.RUN_NOT_SUCCEEDED if is_terminal else ExitCode.TIMEOUT
+
+
 def get_exit_code(error: FedmatchError) -> ExitCode:
     return next((code for kind, code in _EXIT_CODES.items() if isinstance(error, kind)), ExitCode.ERROR)

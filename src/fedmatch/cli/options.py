@@ -2,6 +2,7 @@
 
 import re
 import sys
+from collections.abc import Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -32,6 +33,7 @@ OfflineFlag = Annotated[
     bool, typer.Option("--offline", help="Read the result although too few servers confirm that this site is current.")
 ]
 JsonFlag = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+Timeout = Annotated[float | None, typer.Option("--timeout", min=0, help="In seconds.")]
 Seed = Annotated[int, typer.Option(min=0, max=2**63 - 1, help="Equal inputs and seeds give an identical result.")]
 SampleSize = Annotated[str, typer.Option(metavar="N|all", help="The most meta-cells per site in an early round.")]
 LinksPath = Annotated[
@@ -66,6 +68,11 @@ def parse_genes(text: str) -> tuple[str, ...]:
 
 def print_json(value: object) -> None:
     print(msgspec.json.encode(value).decode())
+
+
+def print_fields(fields: Mapping[str, object]) -> None:
+    """Print a line for each field that has a value."""
+    print(*(f"{name}: {value}" for name, value in fields.items() if value not in (None, "")), sep="\n")
 
 
 def print_warning(warning: str | None) -> None:

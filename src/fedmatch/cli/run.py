@@ -10,7 +10,7 @@ import msgspec
 import typer
 
 from fedmatch.cli import report
-from fedmatch.cli.exit_codes import ExitCode
+from fedmatch.cli.exit_codes import get_wait_exit_code
 from fedmatch.cli.options import (
     INCONCLUSIVE_SUFFIX,
     ClusterDirectory,
@@ -20,8 +20,10 @@ from fedmatch.cli.options import (
     RunIdArgument,
     SampleSize,
     Seed,
+    Timeout,
     parse_genes,
     parse_sample_size,
+    print_fields,
     print_json,
     print_links,
 )
@@ -69,9 +71,7 @@ def _print_status(status: RunStatus, as_json: bool) -> None:
     fields["common_lineages"] = ", ".join(status.common_lineages or ())
     fields["unmatched_lineages"] = "; ".join(status.unmatched_lineages)
     fields["unmatched_populations"] = "; ".join(status.unmatched_populations)
-    for name in _STATUS_FIELDS:
-        if fields[name] not in (None, ""):
-            print(f"{name}: {fields[name]}")
+    print_fields({name: fields[name] for name in _STATUS_FIELDS})
     if status.is_cancel_requested and not status.is_terminal:
         print("The work has stopped. Unless it was complete, the run ends as cancelled once both sites have heard.")
 
@@ -126,7 +126,7 @@ def show_status(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonF
 def wait_for_run(
     run_id: RunIdArgument,
     cluster: ClusterDirectory,
-    timeout_seconds: Annotated[float | None, typer.Option("--timeout", min=0, help="In seconds.")] = None,
+    timeout_seconds: Timeout = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Wait for a run to end. Exits with 0 if it succeeded, 4 if it did not, and 5 after the timeout."""
@@ -134,8 +134,7 @@ def wait_for_run(
     client, run_id = _find_run(cluster, run_id)
     status = client.wait_for_run(run_id, timeout_seconds=timeout_seconds, on_progress=on_progress)
     _print_status(status, as_json)
-    if status.state != "succeeded":
-        raise typer.Exit(ExitCode.RUN_NOT_SUCCEEDED if status.is_terminal else ExitCode.TIMEOUT)
+    raise typer.Exit(get_wait_exit_code(status.state, status.is_terminal))
 
 
 def _print_delivery(status: ReleaseStatus, as_json: bool) -> None:

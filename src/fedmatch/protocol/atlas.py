@@ -21,8 +21,8 @@ from fedmatch.protocol.records import (
     RunRecord,
     RunRequest,
     Signed,
+    SignedRun,
     TerminalState,
-    decode_run_request,
 )
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.protocol.spec import SIDES, Parameters, Side
@@ -113,18 +113,9 @@ class AtlasCommand(msgspec.Struct, frozen=True, tag="atlas-command"):
     key: AtlasKey
 
 
-class AtlasRun(msgspec.Struct, frozen=True):
-    signed_request: Signed
+class AtlasRun(SignedRun, frozen=True):
     signed_releases: tuple[Signed, ...]
     """The label transfers: at most one from each side, without a version."""
-
-    @property
-    def run_id(self) -> str:
-        return decode_run_request(self.signed_request.body)[0]
-
-    @property
-    def request(self) -> RunRequest:
-        return decode_run_request(self.signed_request.body)[1]
 
     def find_incoming_release(self, site: str) -> Signed | None:
         side = self.request.get_side(site)

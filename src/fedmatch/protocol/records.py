@@ -132,8 +132,19 @@ class OutcomeStage(enum.IntEnum):
     """
 
 
-class RunRecord(msgspec.Struct, frozen=True):
+class SignedRun(msgspec.Struct, frozen=True):
     signed_request: Signed
+
+    @property
+    def run_id(self) -> str:
+        return decode_run_request(self.signed_request.body)[0]
+
+    @property
+    def request(self) -> RunRequest:
+        return decode_run_request(self.signed_request.body)[1]
+
+
+class RunRecord(SignedRun, frozen=True):
     submitted_at: float
     commits: Annotated[tuple[Commit, ...], msgspec.Meta(max_length=MAX_ROUND_COUNT)] = ()
     has_conflict: bool = False
@@ -158,14 +169,6 @@ class RunRecord(msgspec.Struct, frozen=True):
             raise ValueError(f"the record of run {self.run_id} has a notice of another run")
         if (self.outcome is None) != (self.outcome_stage == OutcomeStage.NONE):
             raise ValueError(f"outcome {self.outcome} does not fit outcome_stage {self.outcome_stage.name}")
-
-    @property
-    def run_id(self) -> str:
-        return decode_run_request(self.signed_request.body)[0]
-
-    @property
-    def request(self) -> RunRequest:
-        return decode_run_request(self.signed_request.body)[1]
 
     @property
     def sort_time(self) -> float:
