@@ -77,6 +77,11 @@ def main() -> None:
     install_signal_handlers()
     try:
         app(prog_name="fedmatch")
+    except MemoryError as error:
+        from fedmatch.storage.limits import describe_memory_error
+
+        print(f"error: {describe_memory_error(error)}", file=sys.stderr)
+        sys.exit(ExitCode.UNAVAILABLE)
     except (FedmatchError, OSError) as error:
         print(*map(escape_text, f"error: {error}".split("\n")), sep="\n", file=sys.stderr)
         sys.exit(get_exit_code(error) if isinstance(error, FedmatchError) else ExitCode.ERROR)
