@@ -113,6 +113,10 @@ def show_dry_run(
     partner: Annotated[str, typer.Option(help="The other site.")],
     label_column: LabelColumn = None,
     genes: GeneList = None,
+    other_releases: Annotated[
+        list[str] | None,
+        typer.Option("--release", metavar="KIND[=NAME,...]", help="Add a release of any kind. Repeatable."),
+    ] = None,
     has_atlas: Annotated[bool, typer.Option("--atlas", help="Add an atlas's alignment and populations.")] = False,
     as_json: JsonFlag = False,
 ) -> None:
@@ -128,6 +132,8 @@ def show_dry_run(
         releases.append(("labels", (label_column,)))
     if genes is not None:
         releases.append(("genes", parse_genes(genes)))
+    for kind, _, names in (text.partition("=") for text in other_releases or ()):
+        releases.append((kind, tuple(names.split(",")) if names else ()))
     layout = load_migrated_layout(directory)
     with show_progress() as report_progress:
         entries = simulate_run(

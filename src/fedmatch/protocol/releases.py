@@ -1,6 +1,6 @@
-"""Releases: labels or genes that one site of a succeeded run sends to the other, one row for each pair."""
+"""Releases: values that one site of a succeeded run sends to the other. `fedmatch.releases.kinds` lists the kinds."""
 
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 
@@ -10,33 +10,27 @@ from fedmatch.protocol.spec import Side
 from fedmatch.protocol.versions import compute_digest
 
 MAX_GENE_COUNT = 100
-"""Keeps the release of 500,000 pairs within the message size limit."""
+"""The most names of a request. It keeps the genes of 500,000 pairs within the message size limit."""
 
 CONTENT_VERSION = 4
 """Fixes how a stored release is exported. Releases up to 0.4.0 stored no version."""
 
-ReleaseKind = Literal["labels", "genes"]
+ReleaseKind = Annotated[str, msgspec.Meta(pattern=r"^[a-z_]{1,64}\Z")]
 _FeatureName = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
 
 
-class ReleaseRequest(msgspec.Struct, frozen=True, tag="release"):
-    """The statement that the run's researcher signs."""
+class ReleaseRequest(msgspec.Struct, frozen=True, tag="release", omit_defaults=True):
+    """The statement that the run's researcher signs. Only the sites know the kinds, and what each accepts.
+
+    Append a field with a default. The encoding omits it at that value, so the digests that name stored releases stay.
+    """
 
     run_id: RunId
     version: Digest | None
     """The run's final version, which fixes the pairs. None if it is signed before the run; see `bind_version`."""
     sender: Side
     kind: ReleaseKind
-    names: tuple[_FeatureName, ...]
-    """One annotation column, or the genes."""
-
-    def __post_init__(self) -> None:
-        if self.kind == "labels" and len(self.names) != 1:
-            raise ValueError(f"a label transfer names one column, got {len(self.names)}")
-        if self.kind == "genes" and self.sender != "rna":
-            raise ValueError("only the RNA site releases genes")
-        if not 1 <= len(self.names) <= MAX_GENE_COUNT:
-            raise ValueError(f"a release names 1 to {MAX_GENE_COUNT} genes, got {len(self.names)}")
+    names: Annotated[tuple[_FeatureName, ...], msgspec.Meta(max_length=MAX_GENE_COUNT)]
 
     def bind_version(self, record: RunRecord) -> "ReleaseRequest":
         """Return the request with a version. Each site takes it from its own `record`, and the encryption covers it."""
@@ -60,6 +54,8 @@ def create_release_request(
     run_id: str, version: str | None, sender: Side, kind: ReleaseKind, names: tuple[str, ...]
 ) -> ReleaseRequest:
     """Return the request, or raise `InputError` if a field is invalid."""
+    if len(names) > MAX_GENE_COUNT:
+        raise InputError(f"a request names at most {MAX_GENE_COUNT} genes, got {len(names)}")
     fields = {"run_id": run_id, "version": version, "sender": sender, "kind": kind, "names": names}
     try:
         return msgspec.convert(fields, ReleaseRequest)

@@ -8,7 +8,9 @@ each suppressed value with NaN.
 from collections.abc import Iterator, Sequence
 from functools import partial
 from itertools import groupby
+from typing import Annotated, Literal
 
+import msgspec
 import numpy as np
 
 from fedmatch.arrays import Array, decode_arrays, describe_arrays, encode_arrays
@@ -34,6 +36,8 @@ from fedmatch.releases.interfaces import (
     Tile,
 )
 
+POLICY_KEYS: tuple[str, ...] = ("released_genes",)
+IS_ORDERED = False
 _MAX_VALUE = float(np.finfo(np.float16).max)
 _MIN_FORMAT_VERSION = 3
 _MAX_SMALL_GENE_COUNT = 10
@@ -41,6 +45,16 @@ _METACELLS_PER_NEIGHBOR = 40
 """Keeps the neighbourhoods of a small dataset smaller than its lineages."""
 _RESERVED_COLUMN_NAMES = (".", "_index")
 """In an h5ad data frame, they denote the group itself and the cell names."""
+
+
+class Request(msgspec.Struct, forbid_unknown_fields=True):
+    sender: Literal["rna"]
+    names: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
+    """The genes."""
+
+
+def get_column(request: ReleaseRequest) -> None:
+    return None
 
 
 def find_gene_indices(feature_names: Sequence[str], genes: Sequence[str]) -> list[int]:

@@ -4,6 +4,8 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol, TypeVar
 
+import msgspec
+
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import PooledFeatures
 from fedmatch.datasets.prepared import PreparedDataset
@@ -110,10 +112,22 @@ class ReleasedFields:
 
 
 class Kind(Protocol):
-    """A module that implements one `ReleaseKind`."""
+    """A module that implements one kind of release."""
+
+    POLICY_KEYS: tuple[str, ...]
+    """The keys of policy.toml that it reads besides the parties and the floors. The first one forbids by default."""
+    IS_ORDERED: bool
+    """Whether an export depends on which release of this kind is the newest."""
+
+    @property
+    def Request(self) -> type[msgspec.Struct]:
+        """The values that it accepts for `sender`, `names` and any later field of a `ReleaseRequest`."""
+
+    def get_column(self, request: ReleaseRequest) -> str | None:
+        """Return the annotation column that the release reads, if any."""
 
     def authorize_release(self, request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> None:
-        """Raise `PolicyError` unless the sender may release what `request` names."""
+        """Raise `PolicyError` unless the sender may release what `request` names, under its floors."""
 
     def is_large(self, request: ReleaseRequest) -> bool:
         """Return whether the computation should give way to smaller ones of its kind."""

@@ -1,6 +1,12 @@
-"""The kinds of release. A new kind is a module that implements `Kind`, a name in `ReleaseKind` and a row here."""
+"""The kinds of release. A new kind is a module that implements `Kind`, and a row here.
+
+Delivery, encryption, the egress check, the audit entry, the dry run, storage and erasure read only this registry. The
+kind's policy key is also a field of the policy file's format. tests/releases/test_kinds.py checks every row.
+"""
 
 from collections.abc import Sequence
+
+import msgspec
 
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRecord
@@ -9,6 +15,18 @@ from fedmatch.releases import genes, labels
 from fedmatch.releases.interfaces import Kind, ReceivedRelease, ReceiverCells, ReleasedFields
 
 KINDS: dict[ReleaseKind, Kind] = {"labels": labels, "genes": genes}
+_COMMON_FIELDS = "type", "run_id", "version", "kind"
+
+
+def validate_request(request: ReleaseRequest) -> None:
+    """Raise `RejectionError` unless the kind of `request` is known and accepts its fields."""
+    if request.kind not in KINDS:
+        raise RejectionError("failed", f"{request.kind} is no kind of release; this site knows {', '.join(KINDS)}")
+    fields = {name: value for name, value in msgspec.to_builtins(request).items() if name not in _COMMON_FIELDS}
+    try:
+        msgspec.convert(fields, KINDS[request.kind].Request)
+    except msgspec.ValidationError as error:
+        raise RejectionError("failed", f"invalid request for {request.kind}: {error}") from error
 
 
 def validate_content(request: ReleaseRequest, content: ReleaseContent, record: RunRecord) -> None:

@@ -5,11 +5,13 @@ The array `labels` is int32[pair]: an index into `label_names`, or -1 if the lab
 
 from collections.abc import Sequence
 
+import msgspec
 import numpy as np
 
 from fedmatch.arrays import Array, decode_arrays, describe_arrays, encode_arrays
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.protocol.releases import CONTENT_VERSION, ReleaseContent, ReleaseRequest
+from fedmatch.protocol.spec import Side
 from fedmatch.releases.interfaces import (
     LabelField,
     Permissions,
@@ -21,6 +23,20 @@ from fedmatch.releases.interfaces import (
     describe_refusal,
 )
 from fedmatch.releases.label_model import compute_label_probabilities
+
+POLICY_KEYS: tuple[str, ...] = ("released_labels", "cell_columns")
+IS_ORDERED = True
+"""The newest column becomes `match_label`."""
+
+
+class Request(msgspec.Struct, forbid_unknown_fields=True):
+    sender: Side
+    names: tuple[str]
+    """The annotation column."""
+
+
+def get_column(request: ReleaseRequest) -> str:
+    return request.names[0]
 
 
 def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> None:

@@ -18,7 +18,7 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRecord, Signed
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest, decode_release_request
-from fedmatch.releases.kinds import KINDS, validate_content
+from fedmatch.releases.kinds import KINDS, validate_content, validate_request
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.release_jobs import JobQueues, JobResult, QueueKey, ReleaseJob
 from fedmatch.site.governance.message_rules import PlainRelease
@@ -72,7 +72,7 @@ class ReleaseHandler:
 
     def _verify_request(self, signed_release: Signed, *, is_sender: bool) -> tuple[ReleaseRequest, RunRecord]:
         signer = self._host.verifier.verify_signed(signed_release, require_current=True)
-        request = decode_release_request(signed_release)
+        validate_request(request := decode_release_request(signed_release))
         record = self._host.ledger.read_record(request.run_id)
         if record is None:
             raise UnavailableError(f"run {request.run_id} is unknown at this site")
@@ -103,7 +103,7 @@ class ReleaseHandler:
             raise UnavailableError(
                 f"dataset {info.name} was superseded after the site's backup; its steward has to prepare it again"
             )
-        is_cell_column = request.kind == "labels" and rules.is_cell_column(request.names[0])
+        is_cell_column = rules.is_cell_column(KINDS[request.kind].get_column(request))
         return ReleaseJob(info.name, info.digest, request, rules.min_metacell_donors, is_cell_column), record
 
     async def _send_release(self, signed_release: Signed, signed_key: Signed, server: str) -> messages.SiteToServer:

@@ -10,7 +10,7 @@ from fedmatch.arrays import Array, encode_arrays
 from fedmatch.atlas.alignment.site import RunAxes, summarize_dataset
 from fedmatch.atlas.populations import compute_populations
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.errors import PolicyError
+from fedmatch.errors import InputError, PolicyError
 from fedmatch.links.table import index_genes, infer_species, normalize_gene_name
 from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.model import SiteModel
@@ -24,7 +24,7 @@ from fedmatch.protocol.records import Commit, RunRecord, RunRequest, Signed
 from fedmatch.protocol.releases import ReleaseContent, ReleaseKind, create_release_request
 from fedmatch.protocol.spec import MAX_LINK_COUNT, SIDES, Link, Parameters, RoundReport, Side, Spec
 from fedmatch.protocol.versions import compute_digest
-from fedmatch.releases.kinds import KINDS
+from fedmatch.releases.kinds import KINDS, validate_request
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.atlas_releases import AtlasDataset, PlainPopulations, PlainSummary
 from fedmatch.site.governance.audit import AuditEntry
@@ -125,6 +125,11 @@ def simulate_run(
     run_request = RunRequest("dry run", researcher, *sites, spec, (dataset_name, dataset_name))
     record = RunRecord(_wrap_statement(run_request), submitted_at=0.0)
     requests = [create_release_request(record.run_id, _VERSION, info.side, kind, names) for kind, names in releases]
+    try:
+        for request in requests:
+            validate_request(request)
+    except RejectionError as error:
+        raise InputError(str(error)) from error
     egress = Egress(layout.directory, site, registry, log)
 
     def send_output(output: messages.StepOutput) -> None:
@@ -140,7 +145,7 @@ def simulate_run(
         report_progress("Matching", 1.0)
         finished = replace(record, commits=tuple(Commit(_VERSION, report) for report in reports))
         for request in requests:
-            is_cell_column = registry.get_rules(run_request).is_cell_column(request.names[0])
+            is_cell_column = registry.get_rules(run_request).is_cell_column(KINDS[request.kind].get_column(request))
             sender = DatasetSender(
                 layout, registration, dataset, report_progress, is_dry_run=True, is_cell_column=is_cell_column
             )

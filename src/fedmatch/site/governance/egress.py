@@ -100,8 +100,9 @@ class Egress:
         request = decode_release_request(signed_release)
         if record is None or record.run_id != request.run_id:
             raise ValueError(f"a release of run {request.run_id} needs that run's record")
-        if is_cell_column and not self._registry.get_rules(record.request).is_cell_column(request.names[0]):
-            raise PolicyError(f"the policy no longer lists column {request.names[0]} in cell_columns")
+        column = KINDS[request.kind].get_column(request)
+        if is_cell_column and not self._registry.get_rules(record.request).is_cell_column(column):
+            raise PolicyError(f"the policy no longer lists column {column} in cell_columns")
         request = request.bind_version(record)
         plaintext = self.audit_release(request, content, server, record)
         recipient = Identity(record.request.get_partner(self._site), "site")

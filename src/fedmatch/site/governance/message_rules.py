@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import Signed
 from fedmatch.protocol.releases import ReleaseContent
+from fedmatch.releases.kinds import KINDS
 from fedmatch.site.governance.atlas_releases import PlainPopulations, PlainSummary
 
 AuditKind = Literal["arrays", "release", "refusal", "catalog", "alignment", "populations"]
@@ -34,7 +35,8 @@ class MessageRule(NamedTuple):
 
 _PARTY_KEYS = ("datasets", "researchers", "partners")
 _FLOOR_KEYS = ("min_metacell_size", "min_metacell_donors")
-_LABEL_KEYS = ("released_labels", "cell_columns")
+_LABEL_KEYS = KINDS["labels"].POLICY_KEYS
+_RELEASE_KEYS = tuple(key for kind in KINDS.values() for key in kind.POLICY_KEYS)
 _POPULATION_KEYS = ("atlas_populations", "released_genes", "linkable_features")
 _ARRAYS = MessageRule(True, "arrays", (*_PARTY_KEYS, *_FLOOR_KEYS, "linkable_features"))
 _REFUSAL = MessageRule(True, "refusal")
@@ -61,7 +63,7 @@ MESSAGE_RULES: dict[type, MessageRule] = {
     messages.ReleaseKey: _CONTROL,
     messages.ComputeRelease: _DATA_REQUEST,
     messages.ReleasePending: _CONTROL,
-    PlainRelease: MessageRule(True, "release", (*_PARTY_KEYS, *_FLOOR_KEYS, *_LABEL_KEYS, "released_genes")),
+    PlainRelease: MessageRule(True, "release", (*_PARTY_KEYS, *_FLOOR_KEYS, *_RELEASE_KEYS)),
     messages.Release: _REQUEST,
     messages.ReleaseStored: _CONTROL,
     # Atlases.

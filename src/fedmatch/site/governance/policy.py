@@ -115,8 +115,8 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def check_column(self, column: str) -> None:
         check_allowed(self.released_labels, column, "the release of column")
 
-    def is_cell_column(self, column: str) -> bool:
-        return is_allowed(self.cell_columns, column)
+    def is_cell_column(self, column: str | None) -> bool:
+        return column is not None and is_allowed(self.cell_columns, column)
 
     def check_gene(self, gene: str) -> None:
         check_allowed(self.released_genes, gene, "the release of gene")

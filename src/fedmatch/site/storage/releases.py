@@ -10,6 +10,7 @@ import msgspec
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.interfaces import ReceivedRelease
+from fedmatch.releases.kinds import KINDS
 from fedmatch.site.storage.content import read_content
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import HEX_NAME_PATTERN, MirroredStore, create_content_store
@@ -44,9 +45,10 @@ def write_release(
     store, name = create_release_store(layout), f"{request.run_id}/{request.digest}"
     status = store.verify_file(name)
     stored_at = status.content.received_at if status.content else 0.0
-    if request.kind == "labels":  # The last column becomes `match_label`, so repeating an earlier one is a change.
+    if KINDS[request.kind].IS_ORDERED:  # Repeating an earlier request then changes the export.
         headers = find_releases(layout, request.run_id, request.version)
-        last_received_at = max([last_received_at, *(h.received_at for h in headers if h.request.kind == "labels")])
+        times = (header.received_at for header in headers if header.request.kind == request.kind)
+        last_received_at = max([last_received_at, *times])
     received_at = max(time.time(), math.nextafter(max(stored_at, last_received_at), math.inf))
     if stored_at >= last_received_at and (path := store.find_intact_path(status)):
         stored = read_content(path, StoredRelease)
