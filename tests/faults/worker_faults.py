@@ -1,5 +1,6 @@
 """Faults of a site's worker processes."""
 
+import os
 import signal
 from contextlib import suppress
 
@@ -17,11 +18,12 @@ def set_worker_count(node, worker_count):
 
 
 def list_ready_workers(node):
-    """A worker starts its second thread when it is ready. The site's log may lack that line after a full disk."""
+    """A worker starts its thread for results when it is ready. The site's log may lack that line after a full disk."""
     workers = []
     for child in psutil.Process(node.process.pid).children():
-        with suppress(psutil.Error):
-            workers += [child] * ("fedmatch.site.daemon.workers" in child.cmdline() and child.num_threads() > 1)
+        with suppress(psutil.Error, ProcessLookupError):
+            has_result_thread = any(os.getpriority(os.PRIO_PROCESS, item.id) > child.nice() for item in child.threads())
+            workers += [child] * ("fedmatch.site.daemon.workers" in child.cmdline() and has_result_thread)
     return workers
 
 

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.site.daemon.computation import EncodedModel, Executors
+from fedmatch.site.daemon.computation import EncodedModel
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.runs import RunQueue
 from fedmatch.site.governance.egress import Egress
@@ -20,6 +20,10 @@ FORBIDDEN_RESEARCHER = "forbidden"
 _VERIFIER = SimpleNamespace(
     verify_record=lambda *_: None, verify_researcher=lambda _: None, has_revoked_tombstone=lambda _: False
 )
+
+
+def create_model(dataset, record, selection):
+    return EncodedModel(dataset, record.request.spec, selection)
 
 
 class _SynchronousQueue(RunQueue):
@@ -64,7 +68,7 @@ class Site(Node):
         super().start_process()
         self._run_id = None
         egress = Egress(None, self.name, registry=self, audit_log=self)
-        storage, create_model = RunStorage(self.layout), partial(EncodedModel, Executors())
+        storage = RunStorage(self.layout)
         self.host = SiteHost(self.name, self.ledger, storage, self, egress, _VERIFIER, lambda *_: None, create_model)
         self.queue = _SynchronousQueue(self.host, 1)
         self.queue.admission.max_weight = self._max_open_runs

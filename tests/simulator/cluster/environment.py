@@ -9,7 +9,6 @@ import sqlite3
 import time
 from concurrent.futures import Executor, Future
 from contextlib import ExitStack, contextmanager
-from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock, patch
 
@@ -25,6 +24,7 @@ from fedmatch.site.governance import confirmation, egress
 from fedmatch.transport import endpoints, servers
 from tests.simulator.cluster.loop import wait_for_result
 from tests.simulator.method import Dataset, HashModel, solve_round
+from tests.simulator.site import create_model
 
 _ERASURE_INTERVAL_SECONDS = 1.0
 _START_TIME = float(int(time.time()))
@@ -84,7 +84,6 @@ def _list_replacements(loop, network, databases):
         databases.append((arguments[0], database := connect(*arguments, factory=_UnflushedDatabase, **options)))
         return database
 
-    create_model = partial(computation.EncodedModel, computation.Executors())
     return {
         time: {
             "monotonic": loop.time,
@@ -115,9 +114,8 @@ def _list_replacements(loop, network, databases):
             "_solve": lambda message, pool: solve_round(message),
         },
         site: {
-            "check_kernels": bool,
             "DatasetRegistry": _create_registry,
-            "WorkerPool": lambda *_: Mock(create_model=create_model),
+            "WorkerPool": lambda *_: Mock(create_model=create_model, start=AsyncMock()),
             "AuditLog": Mock(),
             "Scrubber": Mock(),
             "JobQueues": Mock(),

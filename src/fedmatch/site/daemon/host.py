@@ -18,10 +18,10 @@ from fedmatch.protocol.calls import ComputeResult
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import RunRecord, advance_outcome
-from fedmatch.protocol.spec import ALGORITHM_VERSION, Spec
+from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.replication.verifier import RecordVerifier
-from fedmatch.site.daemon.computation import ModelLostError, RunModel
+from fedmatch.site.daemon.computation import RunModel
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.replays import ReplayQueue
 from fedmatch.site.daemon.selection import SelectionResolver
@@ -51,7 +51,7 @@ class SiteHost:
     verifier: RecordVerifier
     on_announcement: Callable[[str, messages.RecordsChanged], None]
     """Called with a run that gains what all its servers have to learn: a request, an addition or an outcome."""
-    create_model: Callable[[PreparedDataset, Spec, Selection | None], RunModel]
+    create_model: Callable[[PreparedDataset, RunRecord, Selection | None], RunModel]
     selections: SelectionResolver | None = None
     """Needed only for runs with a filter."""
     replays: ReplayQueue = field(default_factory=ReplayQueue)
@@ -135,8 +135,6 @@ class SiteHost:
                 return self.egress.authorize_message(reply, server, context.participant.record)
         except RejectionError as error:
             rejection = messages.Rejected(error.kind, str(error))
-        except ModelLostError as error:
-            context.model, rejection = None, messages.Rejected("out_of_sync", str(error))
         except (SignatureError, LedgerError) as error:
             rejection = messages.Rejected("unavailable", str(error))
         except DamagedDatasetError as error:
@@ -260,7 +258,7 @@ class SiteHost:
         if context.model is None:
             self._check_request(record)
             dataset = self.registry.authorize_run(record.request)
-            context.model = self.create_model(dataset, record.request.spec, self._get_selection(record))
+            context.model = self.create_model(dataset, record, self._get_selection(record))
         return context.model
 
     def _write_result(self, context: RunContext, record: RunRecord, checkpoint: instructions.Checkpoint) -> None:

@@ -11,7 +11,6 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from fedmatch.errors import FedmatchError, InputError
-from fedmatch.method.self_test import check_kernels
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
@@ -47,8 +46,6 @@ _STATUS_INTERVAL_SECONDS = 1.0
 _MIN_STATUS_INTERVAL_SECONDS = 0.05
 _BLOCKED_DISK_SECONDS = 10.0
 """A disk operation that takes this long, or half the round deadline, frees the capacity that the site's runs hold."""
-_WORKER_WAIT_SECONDS = 10.0
-"""A starting site waits this long for its workers, or else the runs that await it would all stay in its process."""
 _Result = TypeVar("_Result")
 
 
@@ -107,10 +104,7 @@ class _Site:
             self._layout, self._host, self._catch_up, lambda: self._call_on_loop(self._is_changed.set)
         ).start_thread()
         self._host.registry.start_threads(lambda: self._call_on_loop(self._are_files_changed.set))
-        self._workers.start_workers()
-        check_kernels()
-        self._workers.are_kernels_cached.set()
-        self._workers.wait_until_ready(_WORKER_WAIT_SECONDS)
+        await self._workers.start()
         self._scrubber.start_thread()
         await asyncio.gather(
             self._report_continuously(),
@@ -156,7 +150,7 @@ class _Site:
         catalog = messages.Catalog(())
         while True:
             self._are_files_changed.clear()
-            self._workers.start_workers()
+            self._workers.add_missing_workers()
             # Taken first: a server's restrictions may forbid what the site's own files still publish.
             links = [link for link in self._links.values() if link.withdrawal_reply]
             may_publish = self._catch_up.may_publish_catalog()

@@ -1,1 +1,1 @@
-"""The worker processes of a site with several cores. They compute; the site process does all writing and sending."""
+"""The workers of a site. They compute; the site process does all writing and sending."""

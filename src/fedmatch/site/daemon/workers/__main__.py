@@ -1,90 +1,38 @@
-"""A worker process. Its arguments are the thread count and the site's dataset roots.
+"""A worker process on the site's machine. Its arguments are the thread count and the site's dataset roots.
 
-Standard input is the control channel. It brings the digests of the datasets to preload, and then one socket for each
-run. The worker replies with its version, and then sends heartbeats that name the datasets in which it has found damage.
+Standard input is its channel to the site.
 """
 
-import gc
+import asyncio
 import os
 import socket
 import sys
-import threading
-import time
-import traceback
-from contextlib import suppress
-from functools import cache, lru_cache, partial
+from collections.abc import Callable
 from pathlib import Path
 
-from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset
-from fedmatch.method.self_test import check_kernels
-from fedmatch.method.site.dataset import CalledDataset
-from fedmatch.protocol.messages import NODE_VERSION
-from fedmatch.site.daemon.computation import EncodedModel, create_executors
-from fedmatch.site.daemon.workers.channel import HEARTBEAT_SECONDS, Channel
+import uvloop
+
+from fedmatch.datasets.verified import VerifiedDataset
+from fedmatch.site.daemon.workers.channel import BUFFER_BYTES, Channel
+from fedmatch.site.daemon.workers.messages import SiteToWorker
+from fedmatch.site.daemon.workers.service import WorkerService
 from fedmatch.site.storage.datasets import open_copies
 from fedmatch.system import configure_allocator, exit_with_parent
 
 
-class _Worker:
-    def __init__(self, control: Channel, thread_count: int, dataset_roots: list[Path]) -> None:
-        self._control, self._dataset_roots = control, dataset_roots
-        self._executors = create_executors(thread_count)
-        self._damaged_digests: set[str] = set()
-        self._get_dataset = cache(self._open_dataset)
-        self._get_view = lru_cache(maxsize=1)(self._create_view)
-        """The arrays by meta-cell of the last dataset stay in memory."""
-
-    def serve_site(self) -> None:
-        """Raise `OSError` when the site process ends."""
-        preloaded_digests = self._control.receive_object()
-        check_kernels()
-        for digest in preloaded_digests:
-            with suppress(DamagedDatasetError):
-                _load_arrays(self._get_view(digest))
-        gc.freeze()
-        self._control.send_object(NODE_VERSION)
-        threading.Thread(target=self._accept_runs, daemon=True).start()
-        while True:
-            time.sleep(HEARTBEAT_SECONDS)
-            self._control.send_object([self._damaged_digests.pop() for _ in range(len(self._damaged_digests))])
-
-    def _open_dataset(self, digest: str) -> VerifiedDataset:
+async def _serve_parent(thread_count: int, dataset_roots: list[Path]) -> None:
+    def open_dataset(digest: str, on_damage: Callable[[], None]) -> VerifiedDataset:
         """A withdrawal writes to directories of another name, so a run never reads the redacted dataset."""
-        return open_copies([root / digest for root in self._dataset_roots], partial(self._damaged_digests.add, digest))
+        return open_copies([root / digest for root in dataset_roots], on_damage)
 
-    def _create_view(self, digest: str) -> PreparedDataset:
-        return self._get_dataset(digest).create_view()
-
-    def _accept_runs(self) -> None:
-        try:
-            while descriptors := socket.recv_fds(self._control.socket, 1, 1)[1]:
-                threading.Thread(target=self._serve_run, args=descriptors, daemon=True).start()
-        finally:
-            os._exit(1)
-
-    def _serve_run(self, descriptor: int) -> None:
-        """Each request is a call of the run's model. The reply is its output, or the exception."""
-        channel, model = Channel(socket.socket(fileno=descriptor)), None
-        with suppress(OSError):
-            digest, spec, selection = channel.receive_object()
-            while call := channel.receive_object():
-                try:
-                    model = model or EncodedModel(self._executors, self._get_view(digest), spec, selection)
-                    channel.send_object(model.execute_call(call))
-                except Exception as error:
-                    error.add_note(traceback.format_exc())
-                    channel.send_object(error)
-
-
-def _load_arrays(dataset: PreparedDataset) -> None:
-    """Read each array of the method, or verify its file if the method reads it in parts."""
-    for name in dir(CalledDataset):
-        getattr(getattr(dataset, name, None), "shape", None)
+    streams = await asyncio.open_unix_connection(sock=socket.socket(fileno=os.dup(0)), limit=BUFFER_BYTES)
+    try:
+        await WorkerService(Channel(*streams, SiteToWorker), thread_count, open_dataset).serve_site()
+    except* ConnectionError:
+        os._exit(0)  # The interpreter would wait for the calls in progress.
 
 
 if __name__ == "__main__":
     exit_with_parent()
     configure_allocator()
-    with suppress(ConnectionError):
-        _Worker(Channel(socket.socket(fileno=0)), int(sys.argv[1]), list(map(Path, sys.argv[2:]))).serve_site()
+    uvloop.run(_serve_parent(int(sys.argv[1]), list(map(Path, sys.argv[2:]))))

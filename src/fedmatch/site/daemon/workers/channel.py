@@ -1,35 +1,36 @@
-"""Pickled objects on a socket pair between a site process and one of its workers."""
+"""Messages on a stream between a site process and a worker, each after its length."""
 
-import pickle
-import socket
-import weakref
+import asyncio
 from typing import Any
 
-HEARTBEAT_SECONDS = 1.0
+import msgspec
+
+BUFFER_BYTES = 16 << 20
+"""A stream with this limit does not pause its transport in the middle of a result."""
 _HEADER_BYTES = 8
+_ENCODER = msgspec.msgpack.Encoder()
 
 
 class Channel:
-    """Closes its socket when it is freed. Every method raises `OSError` once the other end is closed.
+    """`received_type` is the union of the messages that the other end sends."""
 
-    `multiprocessing.Pipe` would release and regain the GIL for each 200 KB of a message.
-    """
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, received_type: Any) -> None:
+        self._reader, self._writer, self._decoder = reader, writer, msgspec.msgpack.Decoder(received_type)
 
-    def __init__(self, connection: socket.socket) -> None:
-        self.socket = connection
-        weakref.finalize(self, connection.close)
+    def send_message(self, message: msgspec.Struct) -> None:
+        """Never blocks, and does nothing once the stream is closed."""
+        if not self._writer.is_closing():
+            data = _ENCODER.encode(message)
+            self._writer.writelines((len(data).to_bytes(_HEADER_BYTES), data))
 
-    def send_object(self, value: object) -> None:
-        data = pickle.dumps(value, pickle.HIGHEST_PROTOCOL)
-        self.socket.sendall(len(data).to_bytes(_HEADER_BYTES) + data)
+    async def receive_message(self) -> Any:
+        """Raise `ConnectionError` once the stream is closed."""
+        try:
+            byte_count = int.from_bytes(await self._reader.readexactly(_HEADER_BYTES))
+            return self._decoder.decode(await self._reader.readexactly(byte_count))
+        except asyncio.IncompleteReadError as error:
+            raise ConnectionResetError("the channel is closed") from error
 
-    def receive_object(self) -> Any:
-        return pickle.loads(self._receive_bytes(int.from_bytes(self._receive_bytes(_HEADER_BYTES))))
-
-    def _receive_bytes(self, byte_count: int) -> bytes:
-        data = b""
-        while len(data) < byte_count:
-            if not (part := self.socket.recv(byte_count - len(data), socket.MSG_WAITALL)):
-                raise ConnectionResetError("the channel is closed")
-            data += part
-        return data
+    def close(self) -> None:
+        if not self._writer.is_closing():
+            self._writer.transport.abort()

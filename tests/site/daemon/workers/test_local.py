@@ -44,25 +44,24 @@ def test_small_site_starts_no_worker_by_default(cluster):
     assert not psutil.Process(cluster.nodes[PROTEIN_SITE].process.pid).children()
 
 
-def test_worker_computes_concurrent_runs_with_the_same_bytes_and_then_frees_them(cluster):
+def test_worker_computes_concurrent_runs_with_the_same_bytes(cluster):
     worker = wait_for_worker(cluster)
-    descriptor_count, read_bytes = worker.num_fds(), worker.io_counters().read_chars
+    read_bytes = worker.io_counters().read_chars
     run_ids = [submit_run(cluster) for _ in range(3)]
     assert [read_result(cluster, run_id) for run_id in run_ids] == [cluster.reference] * 3
     assert worker.io_counters().read_chars > read_bytes
-    wait_until(lambda: worker.num_fds() == descriptor_count, 10)
 
 
 @pytest.mark.parametrize("inject_fault", [psutil.Process.kill, psutil.Process.suspend])
-def test_worker_that_fails_in_a_round_is_replaced_and_the_result_is_unchanged(cluster, inject_fault):
+def test_worker_that_fails_in_a_round_is_replaced_and_no_round_is_repeated(cluster, inject_fault):
     worker, rejection_count = wait_for_worker(cluster), len(cluster.read_events(RNA_SITE, "send", "Rejected"))
     with cluster.nodes[RNA_SITE].hold_messages("request", "Accept", first_round_index=2) as list_held_runs:
         run_id = submit_run(cluster)
         wait_until(list_held_runs)
         inject_fault(worker)
     assert read_result(cluster, run_id) == cluster.reference
-    assert len(cluster.read_events(RNA_SITE, "send", "Rejected")) > rejection_count
-    assert has_ended(worker)
+    assert len(cluster.read_events(RNA_SITE, "send", "Rejected")) == rejection_count
+    wait_until(lambda: has_ended(worker), 15)
     assert wait_for_worker(cluster) != worker
 
 

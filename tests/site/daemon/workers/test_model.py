@@ -1,0 +1,152 @@
+"""Runs on workers whose channels are socket pairs in this process, with a method that hashes its inputs."""
+
+import asyncio
+import copy
+import hashlib
+import socket
+import weakref
+from contextlib import asynccontextmanager
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from fedmatch.protocol.calls import CallOutput, ComputeResult, ContinueRound, FinishRound, StartRound
+from fedmatch.protocol.instructions import RejectionError
+from fedmatch.site.daemon.workers import messages, service, threads
+from fedmatch.site.daemon.workers.base import RunInputs
+from fedmatch.site.daemon.workers.channel import Channel
+from fedmatch.site.daemon.workers.connection import ConnectedWorker
+from fedmatch.site.daemon.workers.model import PooledModel
+from tests.simulator.simulation import create_record
+
+CALLS = [StartRound(0, None), ContinueRound(b"a"), FinishRound(b"b", False), ContinueRound(b"c")]
+CALLS += [ContinueRound(b"d"), FinishRound(b"e", False), FinishRound(b"f", True), ComputeResult(b"g")]
+
+
+LIVE_MODELS = weakref.WeakSet()
+
+
+class HashingModel:
+    def __init__(self, *_):
+        LIVE_MODELS.add(self)
+
+    def execute_call(self, call):
+        if isinstance(call, ComputeResult):
+            if call.state == b"rejected":
+                raise RejectionError("failed", "the state is rejected")
+            return CallOutput(call.state)
+        if isinstance(call, StartRound):
+            self._round_index, self._digest = call.round_index, b""
+        self._digest = hashlib.sha256(self._digest + repr(call).encode()).digest()
+        if isinstance(call, FinishRound):
+            return replace(self.execute_call(StartRound(self._round_index + 1, state := self._digest)), state=state)
+        return CallOutput(self._digest)
+
+
+@pytest.fixture(autouse=True)
+def replace_method(monkeypatch):
+    monkeypatch.setattr(threads, "EncodedModel", HashingModel)
+    monkeypatch.setattr(service, "check_kernels", bool)
+    monkeypatch.setattr(service.gc, "freeze", bool)
+
+
+@asynccontextmanager
+async def connect_workers(count):
+    """Yield a model, and each worker with the transport of its own end."""
+    transports, tasks = {}, []
+    for index in range(count):
+        site_streams, worker_streams = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
+        worker = ConnectedWorker(f"worker {index}", Channel(*site_streams, messages.WorkerToSite))
+        channel = Channel(*worker_streams, messages.SiteToWorker)
+        worker_service = service.WorkerService(channel, 1, lambda *_: SimpleNamespace(create_view=object))
+        tasks.append(asyncio.create_task(worker_service.serve_site()))
+        await worker.initialize([])
+        tasks.append(asyncio.create_task(worker.receive_messages(print)))
+        transports[worker] = worker_streams[1].transport
+    record, own_threads = create_record(0), threads.ThreadWorker(1, 1)
+    inputs = RunInputs(SimpleNamespace(digest="digest"), record.request.spec, None)
+
+    def list_workers():
+        return [worker for worker in transports if worker.is_ready] or [own_threads]
+
+    try:
+        yield PooledModel(record, inputs, list_workers, asyncio.get_running_loop()), transports
+    finally:
+        for task in tasks:
+            task.cancel()
+        for transport in transports.values():
+            transport.abort()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
+def compute_expected_outputs():
+    return list(map(HashingModel().execute_call, CALLS))
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+@pytest.mark.parametrize("fault_index", range(len(CALLS)))
+def test_run_continues_with_equal_outputs_when_its_worker_ends(worker_count, fault_index):
+    async def execute_calls():
+        async with connect_workers(worker_count) as (model, transports):
+            outputs = [await model.compute_output(call) for call in CALLS[:fault_index]]
+            next(iter(transports.values())).abort()
+            return outputs + [await model.compute_output(call) for call in CALLS[fault_index:]]
+
+    assert asyncio.run(execute_calls()) == compute_expected_outputs()
+
+
+def test_run_leaves_a_silent_worker_which_is_ready_again_when_it_resumes():
+    async def execute_calls():
+        async with connect_workers(2) as (model, transports):
+            (worker, transport), _ = transports.items()
+            outputs = [await model.compute_output(call) for call in CALLS[:4]]
+            worker._channel._writer.transport.pause_reading()
+            outputs += [await model.compute_output(call) for call in CALLS[4:]]
+            assert not worker.is_ready
+            worker._channel._writer.transport.resume_reading()
+            while not worker.is_ready:
+                await asyncio.sleep(0.01)
+            assert not transport.is_closing()
+            return outputs
+
+    assert asyncio.run(execute_calls()) == compute_expected_outputs()
+
+
+def test_worker_frees_its_models_when_the_site_frees_the_run():
+    async def execute_calls():
+        async with connect_workers(1) as (template, _):
+            model = copy.copy(template)
+            for call in CALLS:
+                await model.compute_output(call)
+            assert LIVE_MODELS
+            del model
+            async with asyncio.timeout(30):
+                while LIVE_MODELS:
+                    await asyncio.sleep(0.01)
+
+    LIVE_MODELS.clear()
+    asyncio.run(execute_calls())
+
+
+def test_rejection_reaches_the_site():
+    async def execute_call():
+        async with connect_workers(1) as (model, _):
+            await model.compute_output(ComputeResult(b"rejected"))
+
+    with pytest.raises(RejectionError, match="the state is rejected"):
+        asyncio.run(execute_call())
+
+
+def test_run_on_an_erased_dataset_moves_to_no_other_worker():
+    async def execute_calls():
+        async with connect_workers(2) as (model, transports):
+            await model.compute_output(CALLS[0])
+            first, second = transports
+            model.is_erased = True
+            first.close()
+            with pytest.raises(RejectionError, match="has been removed"):
+                await model.compute_output(CALLS[1])
+            assert not second.dataset_digests
+
+    asyncio.run(execute_calls())
