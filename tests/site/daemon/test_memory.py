@@ -32,7 +32,8 @@ def track_objects():
 
     def track_model(dataset, *arguments):
         model = create_model(dataset, *arguments)
-        references.update(model=model, masses=dataset.metacell_masses, components=dataset.metacell_components)
+        references[f"model {id(model)}" if "model" in references else "model"] = model
+        references.update(masses=dataset.metacell_masses, components=dataset.metacell_components)
         return model
 
     def track_view(dataset):
