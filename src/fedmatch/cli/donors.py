@@ -88,10 +88,12 @@ def link_donors(
 ) -> None:
     """State for good that two ids are one person. A dataset whose floors counted both is prepared again."""
     from fedmatch.site.donors.links import link_persons
+    from fedmatch.site.donors.registry import read_registry
     from fedmatch.site.governance.staleness import check_site_is_current
     from fedmatch.site.migration.steps import load_migrated_layout
 
-    check_site_is_current(layout := load_migrated_layout(directory))
+    if not read_registry(layout := load_migrated_layout(directory)).is_outdated:  # Else it catches up only afterwards.
+        check_site_is_current(layout)
     link_persons(layout, _parse_id(first), _parse_id(second))
     print(f"{first} and {second} are one person.")
     apply_declarations(layout)

@@ -175,7 +175,7 @@ def confirm_site_withdrawals(
         print(f"  {times[person]:%Y-%m-%d}  donor {' = '.join(map(str, registry.person_ids[person]))}")
     print(f"A confirmation also accepts the policy in {layout.policy_path}; repeat any edit that followed its backup.")
     if registry.is_outdated:
-        print("The site has lost a --reassign-donors. Repeat it; confirm only if no stored cell has a wrong id.")
+        print("The site has lost a --reassign-donors or a link. Repeat it; confirm only if every stored id is right.")
     if not is_confirmed:
         print("Repeat `fedmatch site withdraw` for each donor who is missing, and then this command with --yes.")
         return

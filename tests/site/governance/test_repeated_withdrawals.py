@@ -150,6 +150,21 @@ def test_site_that_has_lost_a_reassignment_sends_and_erases_nothing_until_it_is_
     staleness.check_site_is_current(layout)
 
 
+def test_site_that_has_lost_a_link_erases_nothing_until_it_is_repeated(site, cohort, monkeypatch):
+    site.prepare_cells("blood", cohort)
+    backup, link = copy_site(site), ("donors", "link", "default:P0", "default:P1")
+    site.run_command(*link)
+    keys = restore_site(site, backup)
+    invalidate_ctime_marker(site.layout.directory)
+    monkeypatch.setattr(staleness, "_ask_holders", lambda *_: {"hub": Withdrawals(frozenset(keys))})
+    with pytest.raises(InputError, match="site donors link"):
+        site.withdraw_donor("blood", "P0")
+    assert site.count_cells("blood") == ALL_COUNTS
+    site.run_command(*link)
+    site.withdraw_donor("blood", "P0")
+    assert site.count_cells("blood") == [0, 0, *ALL_COUNTS[2:]]
+
+
 def test_confirmation_lists_the_persons_and_accepts_a_lost_reassignment(outdated_site, capsys):
     site, keys = outdated_site, outdated_site.server_keys
     with pytest.raises(InputError):

@@ -20,4 +20,5 @@ def link_persons(layout: SiteLayout, first_id: DonorId, second_id: DonorId) -> N
             )
         if len(persons) == 2:
             older, newer = sorted(persons, key=registry.ids.index)
-            write_tombstone(layout, RegistryEntry(registry.next_serial_number, aliases=(Alias(newer, (older,)),)))
+            aliases, generation = (Alias(newer, (older,)),), registry.generation + 1
+            write_tombstone(layout, RegistryEntry(registry.next_serial_number, aliases=aliases, generation=generation))

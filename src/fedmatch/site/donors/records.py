@@ -98,7 +98,7 @@ class RegistryEntry(Tombstone, frozen=True):
     aliases: tuple[Alias, ...] = ()
     attributions: tuple[Attribution, ...] = ()
     generation: int = 0
-    """Rises with each reassignment."""
+    """Rises with each reassignment and each link."""
     required_generation: int = 0
     """The generation that the servers have reported, if the site has lost it."""
 

@@ -42,7 +42,7 @@ class Registry:
         self.generation = max((entry.generation for entry in self.entries), default=0)
         self.required_generation = max((entry.required_generation for entry in self.entries), default=0)
         self.is_outdated = self.required_generation > self.generation
-        """Whether the site has lost a reassignment, so that it would erase the wrong cells."""
+        """Whether the site has lost a reassignment or a link, so that it would erase the wrong cells."""
         self.attributions: dict[tuple[str, str], Attribution] = {}
         """By dataset name and digest, oldest first."""
         self._first_spellings: dict[DonorId, DonorId] = {}

@@ -4,7 +4,7 @@
 |---|---|
 | A dataset's digest | `compute_donor_token`, as in the notices of its runs |
 | `PERSON_SCOPE` | From `compute_person_key`, for one id of a withdrawn person |
-| `GENERATION_SCOPE` | The number of a reassignment, which a site needs to erase the right cells |
+| `GENERATION_SCOPE` | The number of a reassignment or a link, which a site needs to erase the right cells |
 """
 
 import hmac

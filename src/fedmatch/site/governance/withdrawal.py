@@ -26,7 +26,8 @@ from fedmatch.site.storage.tombstones import write_tombstone
 
 OUTDATED_REGISTRY_MESSAGE = (
     "the site was restored from before a correction of donor ids, so it could erase the wrong person's cells; repeat "
-    "`fedmatch site prepare --reassign-donors`, or see `fedmatch site confirm-withdrawals`"
+    "each `fedmatch site donors link` and `fedmatch site prepare --reassign-donors` that followed its backup, or see "
+    "`fedmatch site confirm-withdrawals`"
 )
 
 
@@ -57,7 +58,7 @@ def find_dataset_person(layout: SiteLayout, name: str, value: str) -> DonorId:
 
 def withdraw_person(layout: SiteLayout, person: DonorId) -> None:
     """Write the tombstone of `person`, unless it exists. From then on, no dataset with their cells is used."""
-    if is_restored(layout):  # It may lack a reassignment, of which it has not heard yet.
+    if is_restored(layout):  # It may lack a reassignment or a link, of which it has not heard yet.
         repeat_withdrawals(
             layout, [key for key in fetch_withdrawal_keys(layout) if key.dataset_digest == GENERATION_SCOPE]
         )
@@ -85,7 +86,7 @@ def repeat_withdrawals(layout: SiteLayout, keys: Collection[WithdrawalKey]) -> N
 
 
 def accept_registry(layout: SiteLayout) -> None:
-    """Record the steward's statement that the registry needs none of the reassignments that the site has lost."""
+    """Record the steward's statement that the registry needs none of the corrections that the site has lost."""
     with lock_withdrawals(layout):
         if (registry := read_registry(layout)).is_outdated:
             write_tombstone(layout, RegistryEntry(registry.next_serial_number, generation=registry.required_generation))
