@@ -119,8 +119,8 @@ class WorkerPool:
         try:
             # Noted before the withdrawals are read, so that `replace_workers` sees a digest if one is added meanwhile.
             worker.dataset_digests.update(digests := [info.digest for info in self._registry.list_datasets()[-1:]])
-            list_dataset_withdrawals = partial(asyncio.to_thread, list_withdrawals, self._layout)
-            await worker.initialize([digest for digest in digests if not await list_dataset_withdrawals(digest)])
+            withdrawn_digests = {item.digest for item in await asyncio.to_thread(list_withdrawals, self._layout)}
+            await worker.initialize(set(digests) - withdrawn_digests)
             _LOGGER.info("%s is ready", worker.name)
             self._is_worker_added.set()
             await worker.receive_messages(self._registry.report_damage)
