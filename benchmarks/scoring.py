@@ -38,7 +38,7 @@ class ResultScorer:
         return {
             side: compute_accuracy(
                 labels[index],
-                own.arrays["pair"],
+                own.read_pairs(),
                 labels[1 - index],
                 other.get_cell_metacells(),
                 other.get_pair_metacells(),

@@ -94,7 +94,7 @@ def score_results(arguments: argparse.Namespace) -> bool:
 
     def score_result(run_id: str) -> float:
         result = load_stored_result(directory, run_id)
-        (partner,), pairs = set(result.record.request.sites) - {site}, result.arrays["pair"]
+        (partner,), pairs = set(result.record.request.sites) - {site}, result.read_pairs()
         counts = read_cached_table(partner, _TYPE_COUNTS_NAME)[read_table(partner, result.record.commits[-1].version)]
         return float(np.mean(counts[pairs, labels] / counts.sum(axis=1)[pairs] * (pairs >= 0)))
 

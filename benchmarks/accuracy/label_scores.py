@@ -13,7 +13,7 @@ from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.releases.columns import label_metacells
 from fedmatch.releases.interfaces import ReceivedRelease
 from fedmatch.releases.kinds import KINDS, apply_releases
-from fedmatch.results.receiver import create_receiver_cells
+from fedmatch.results.cells import ResultCells
 from fedmatch.results.stored import StoredResult
 
 _CONTENT_VERSIONS = {"label": 4, "agreement": 3}
@@ -27,13 +27,14 @@ def rank_labels(own: PreparedInput, result: Arrays, partner: PreparedInput, part
     request = ReleaseRequest("0" * 24, "0" * 64, partner.dataset.side, "labels", ("label",))
     sender = SimpleNamespace(label_column=lambda _: column)
     content = KINDS["labels"].compute_release(request, sender, partner.dataset, partner_metacells)
-    cells = create_receiver_cells(StoredResult(None, own.dataset, result), np.arange(len(own.labels)), None)
+    cells = ResultCells(StoredResult(None, own.dataset, result))
     metrics = {}
     for name, version in _CONTENT_VERSIONS.items():
         release = ReceivedRelease(request, lambda version=version: replace(content, version=version))
         field = apply_releases([release], cells).labels["label"]
-        is_ranked = (field.codes >= 0) & np.isin(own.labels, names) & (own.labels != UNLABELLED)
-        scores, is_correct = field.scores[is_ranked], (np.array(field.names)[field.codes] == own.labels)[is_ranked]
+        codes, scores = (np.concatenate([*cells.map_chunks(read)]) for read in (field.read_codes, field.compute_scores))
+        is_ranked = (codes >= 0) & np.isin(own.labels, names) & (own.labels != UNLABELLED)
+        scores, is_correct = scores[is_ranked], (np.array(field.names)[codes] == own.labels)[is_ranked]
         metrics[f"{name}_auroc"] = compute_auroc(scores, is_correct)
         metrics[f"{name}_calibration_error"] = compute_calibration_error(scores, is_correct)
     return metrics

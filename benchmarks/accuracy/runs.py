@@ -19,7 +19,7 @@ from fedmatch.links.resolve import resolve_links
 from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.dataset import Selection
 from fedmatch.method.site.model import SiteModel
-from fedmatch.numerics.embedding import embed_cells
+from fedmatch.numerics.embedding import CellEmbedder
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, CellFilter, Parameters, Side, Spec
 from fedmatch.releases.columns import label_metacells
 from fedmatch.releases.filters import select_cells
@@ -127,7 +127,8 @@ def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
             metacells=_get_metacells(prepared),
             pair_metacells=results[side]["pair_metacells"],
         )
-        embedding = embed_cells(prepared.dataset, results[side], prepared.dataset.cell_order, None)
+        stored = CellEmbedder(prepared.dataset, results[side]).embed_cells(np.arange(prepared.dataset.cell_count))
+        embedding = prepared.dataset.restore_input_order(stored)
         embeddings.append(pd.DataFrame(embedding, prepared.dataset.read_cell_names().to_pandas()))
     exempt_labels = REAL_DATASETS[source].patient_specific_labels if source in REAL_DATASETS else _CLONAL_TYPES
     for side in SIDES:

@@ -3,7 +3,8 @@
 import os
 import re
 import warnings
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias, get_args
@@ -20,18 +21,11 @@ from fedmatch.lineages.declarations import parse_lineages
 from fedmatch.links.resolve import read_links, split_genes
 from fedmatch.protocol.releases import MAX_GENE_COUNT
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES, CellFilter, Side
-from fedmatch.results.annotate import (
-    TableContainer,
-    check_target,
-    copy_atlas_fields,
-    copy_fields,
-    list_prefixes,
-    read_export,
-    select_table,
-)
+from fedmatch.results.annotate import TableContainer, check_target, choose_keys, copy_fields, select_table
 from fedmatch.results.fields import SITE_WARNING_KEYS
-from fedmatch.site.atlas_export import load_atlas
-from fedmatch.site.export import WARNING_KEYS, load_result
+from fedmatch.results.lookup import FieldsSource, ResultSource, load_cells, open_export
+from fedmatch.site.atlas_export import open_atlas
+from fedmatch.site.export import WARNING_KEYS, open_fields
 from fedmatch.storage.temporary import create_temporary_directory
 
 if TYPE_CHECKING:
@@ -248,6 +242,7 @@ def annotate(
     *,
     atlas: str | None = None,
     dataset: str | None = None,
+    key_added: str | None = None,
     missing_label: str | None = None,
     offline: bool = False,
 ) -> None:
@@ -269,6 +264,9 @@ def annotate(
         The atlas whose consensus to read from the site's directory instead.
     dataset : str, optional
         Needed only if the atlas has several datasets of the site.
+    key_added : str, optional
+        Replaces ``match`` or ``atlas`` in the names of the fields, so that several results fit into one object:
+        ``key_added="south"`` gives ``obs["south_label"]``, ``obsm["X_south"]`` and ``uns["south"]``.
     missing_label : str, optional
         The label of cells that received none. By default it is NaN, which squidpy's graph functions reject.
     offline : bool, optional
@@ -281,23 +279,32 @@ def annotate(
     UnavailableError
         If the site was restored or copied and has not caught up, or if too few of its servers answer.
     """
-    if atlas is not None and run_id is None:
-        result = load_atlas(Path(result_path), atlas, dataset=dataset, offline=offline)
-    elif atlas is None and dataset is None:
-        result = (
-            read_export(Path(result_path))
-            if run_id is None
-            else load_result(Path(result_path), run_id, offline=offline)
-        )
-    else:
-        raise InputError("pass either run_id, or atlas with an optional dataset")
-    table, prefixes = select_table(data, result), list_prefixes(result)
-    for prefix in prefixes:
-        check_target(table, prefix=prefix)
-    for prefix in prefixes:
+    with _open_result(Path(result_path), run_id, atlas, dataset, offline) as source:
+        table, keys = select_table(data, source), choose_keys(source, key_added)
+        for key in keys.values():
+            check_target(table, key=key)
+        result = load_cells(source, table.obs_names)
+    for prefix, key in keys.items():
         for warning in filter(None, map(result.uns[prefix].get, WARNING_KEYS)):
             warnings.warn(warning, stacklevel=2)
-        (copy_atlas_fields if prefix == "atlas" else copy_fields)(result, table, missing_label)
+        copy_fields(result, table, missing_label, prefix, key)
+
+
+@contextmanager
+def _open_result(
+    path: Path, run_id: str | None, atlas: str | None, dataset: str | None, offline: bool
+) -> Iterator[ResultSource]:
+    if atlas is not None and run_id is None:
+        with open_atlas(path, atlas, None, dataset, offline) as atlas_fields:
+            yield FieldsSource(atlas_fields)
+    elif atlas is not None or dataset is not None:
+        raise InputError("pass either run_id, or atlas with an optional dataset")
+    elif run_id is None:
+        with open_export(path) as source:
+            yield source
+    else:
+        with open_fields(path, run_id, offline=offline) as fields:
+            yield FieldsSource(fields)
 
 
 def _check_objects(objects: dict[Side, anndata.AnnData]) -> None:

@@ -34,6 +34,18 @@ def describe_arrays(arrays: Arrays) -> dict[str, str]:
     return {name: f"{array.dtype}{list(array.shape)}" for name, array in arrays.items()}
 
 
+def list_ranges(count: int, length: int) -> list[slice]:
+    """Return the consecutive slices of `length` that cover `count` elements; the last one may be shorter."""
+    return [slice(start, min(start + length, count)) for start in range(0, count, length)]
+
+
+def repeat_in_range(offsets: Array, elements: slice) -> Array:
+    """Return the int32 group of each of `elements`. Group `i` has those from `offsets[i]` to `offsets[i + 1]`."""
+    first, stop = np.searchsorted(offsets, [elements.start + 1, elements.stop]).tolist()
+    sizes = np.diff(offsets[first - 1 : stop + 1].clip(elements.start, elements.stop))
+    return np.repeat(np.arange(first - 1, first - 1 + len(sizes), dtype=np.int32), sizes)
+
+
 def release_pages(array: Array) -> None:
     """If `array` views a mapped file, remove that file from the resident set. It stays in the page cache."""
     owner: object = array

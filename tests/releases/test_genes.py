@@ -10,6 +10,7 @@ import pytest
 from fedmatch.arrays import decode_arrays, encode_arrays
 from fedmatch.datasets.floors import PooledFeatures
 from fedmatch.datasets.options import PrepareOptions
+from fedmatch.numerics.embedding import DIMENSION_COUNT
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.genes import apply_releases, compute_release
@@ -18,6 +19,7 @@ from fedmatch.releases.kinds import validate_content
 from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.sender import DatasetSender
+from tests.results.samples import create_cells
 from tests.site.sites import create_site
 
 GENES = ("only_in_type", "absent_in_type", "absent_in_two_cells", "absent_in_donor")
@@ -97,11 +99,11 @@ def test_every_gene_gets_its_own_valid_column(tmp_path):
     apply_releases(
         [ReceivedRelease(create_request(*genes), lambda: ReleaseContent(b"")) for genes in requests], None, fields
     )
-    assert fields.imputed_names == ["A_B_", "C_D", "_index_", "A_B", "._", "_index__"]
+    assert fields.imputers[0].names == ["A_B_", "C_D", "_index_", "A_B", "._", "_index__"]
     with h5py.File(tmp_path / "frame.h5", "w") as file:
-        for name in ("_index", *fields.imputed_names):
+        for name in ("_index", *fields.imputers[0].names):
             file[name] = [0]
-        assert set(file) == {"_index", *fields.imputed_names}
+        assert set(file) == {"_index", *fields.imputers[0].names}
 
 
 def test_value_beyond_the_range_of_float16_is_refused(site, monkeypatch):
@@ -121,13 +123,13 @@ def test_genes_of_an_earlier_version_keep_their_zeros_and_are_unassessed(site):
         ReceivedRelease(create_request(*genes), lambda content=content: content)
         for genes, content in zip(requests, contents, strict=True)
     ]
-    cells = SimpleNamespace(pairs=pairs, metacells=pairs, get_embedding=lambda: np.ones((len(pairs), 2), np.float32))
+    cells = create_cells(pairs, cell_components=np.ones((len(pairs), DIMENSION_COUNT), np.int16))
     apply_releases(releases, cells, fields := ReleasedFields())
-    assert fields.imputed_names == ["gene0", "old", "absent_in_donor"]
-    assert [quality.status for quality in fields.gene_qualities] == ["usable", "unassessed", "withheld"]
-    (tile,) = fields.generate_imputed_tiles()
-    assert (tile.values[:, 0] > 0).all()
-    np.testing.assert_array_equal(tile.values[:, 1:], np.tile([0, np.nan], (len(pairs), 1)))
+    assert fields.imputers[0].names == ["gene0", "old", "absent_in_donor"]
+    assert [quality.status for quality in fields.gene_qualities.values()] == ["usable", "unassessed", "withheld"]
+    values = fields.imputers[0].impute(pairs, np.ones((len(pairs), DIMENSION_COUNT), np.float32))
+    assert (values[:, 0] > 0).all()
+    np.testing.assert_array_equal(values[:, 1:], np.tile([0, np.nan], (len(pairs), 1)))
 
 
 @pytest.mark.parametrize(

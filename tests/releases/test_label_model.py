@@ -11,8 +11,8 @@ from fedmatch.numerics.embedding import DIMENSION_COUNT
 from fedmatch.protocol.releases import CONTENT_VERSION, ReleaseContent, ReleaseRequest
 from fedmatch.releases.interfaces import ReceivedRelease
 from fedmatch.releases.kinds import apply_releases
-from fedmatch.results import receiver
-from fedmatch.results.stored import StoredResult
+from fedmatch.results import cells as cells_module
+from tests.results.samples import create_cells, read_all_cells
 
 METACELL_COUNT, METACELL_SIZE = 1200, 10
 CELL_COUNT = METACELL_COUNT * METACELL_SIZE
@@ -25,36 +25,30 @@ PAIRS[:10], PAIRS[10:20] = -1, 3
 IS_LABELLED = np.arange(CELL_COUNT) >= 20
 
 
-def create_result(pairs=PAIRS):
-    noise = np.frombuffer(hashlib.shake_256(b"cells").digest(CELL_COUNT * DIMENSION_COUNT), np.int8)
-    components = (noise.reshape(CELL_COUNT, -1) + 600 * np.eye(DIMENSION_COUNT)[TYPES]).astype(np.int16)
-    metacells = np.arange(METACELL_COUNT)
-    dataset = SimpleNamespace(
-        cell_count=CELL_COUNT,
-        metacell_count=METACELL_COUNT,
-        cell_order=np.arange(CELL_COUNT),
-        cell_components=components,
-        metacell_components=components[::METACELL_SIZE].astype(np.float32),
+NOISE = np.frombuffer(hashlib.shake_256(b"cells").digest(CELL_COUNT * DIMENSION_COUNT), np.int8)
+COMPONENTS = (NOISE.reshape(CELL_COUNT, -1) + 600 * np.eye(DIMENSION_COUNT)[TYPES]).astype(np.int16)
+
+
+def create_receiver(pairs=PAIRS, **fields):
+    return create_cells(
+        pairs,
+        scores=0.81,
+        pair_count=4,
+        cell_components=COMPONENTS,
+        metacell_components=COMPONENTS[::METACELL_SIZE].astype(np.float32),
         metacell_offsets=np.arange(0, CELL_COUNT + 1, METACELL_SIZE),
-        component_scales=np.ones(DIMENSION_COUNT, np.float32),
-        empty_cell_count=0,
-        neighbors=(metacells // 4 * 4)[:, None] + np.arange(4),
+        neighbors=(np.arange(METACELL_COUNT) // 4 * 4)[:, None] + np.arange(4),
+        **fields,
     )
-    arrays = {
-        "pair": pairs,
-        "score": np.full(CELL_COUNT, 0.81, np.float16),
-        "embedding_mean": np.zeros(DIMENSION_COUNT, np.float32),
-        "embedding_loadings": np.eye(DIMENSION_COUNT, dtype=np.float32),
-        "embedding_metacell_weight": np.array([0.5], np.float32),
-    }
-    return StoredResult(None, dataset, arrays)
 
 
-def assign_labels(pairs=PAIRS, indices=slice(None), version=CONTENT_VERSION):
+def assign_labels(pairs=PAIRS, version=CONTENT_VERSION, **fields):
     content = ReleaseContent(encode_arrays({"labels": np.array([0, 1, 2, -1], np.int32)}), ("B", "T", "rare"), version)
     release = ReceivedRelease(ReleaseRequest("0" * 24, "0" * 64, "rna", "labels", ("type",)), lambda: content)
-    cells = receiver.create_receiver_cells(create_result(pairs), np.arange(CELL_COUNT)[indices], None)
-    return apply_releases([release], cells).labels["type"]
+    field = apply_releases([release], cells := create_receiver(pairs, **fields)).labels["type"]
+    return SimpleNamespace(
+        codes=read_all_cells(cells, field.read_codes), scores=read_all_cells(cells, field.compute_scores)
+    )
 
 
 def test_wrong_labels_that_their_neighbours_share_score_below_all_right_ones():
@@ -78,19 +72,26 @@ def test_all_cells_can_have_one_pair(pair, expected):
 @pytest.mark.parametrize(("chunk_size", "thread_count"), [(50_000, 1), (777, 4)])
 def test_scores_are_fixed_whatever_the_chunks_and_the_input_order(monkeypatch, chunk_size, thread_count):
     """Stored releases export these bits, so a change of the arithmetic needs a new `CONTENT_VERSION`."""
-    monkeypatch.setattr(receiver, "_CELLS_PER_CHUNK", chunk_size)
-    monkeypatch.setattr(receiver, "MAX_THREAD_COUNT", thread_count)
-    indices = np.random.default_rng(chunk_size).permutation(CELL_COUNT)
-    scores = assign_labels(indices=indices).scores[np.argsort(indices)][IS_LABELLED]
+    monkeypatch.setattr(cells_module, "_CELLS_PER_CHUNK", chunk_size)
+    monkeypatch.setattr(cells_module, "MAX_THREAD_COUNT", thread_count)
+    order = np.random.default_rng(chunk_size).permutation(CELL_COUNT).astype(np.int32)
+    scores = assign_labels(cell_order=order).scores[IS_LABELLED]
     assert hashlib.sha256(scores.astype("<f4").tobytes()).hexdigest()[:16] == "5a03acd2bbfaaff4"
 
 
-def test_chunks_have_the_embedding_of_the_selected_cells_that_are_not_withdrawn(monkeypatch):
-    monkeypatch.setattr(receiver, "_CELLS_PER_CHUNK", 777)
-    result, random = create_result(), np.random.default_rng(0)
-    indices = random.permutation(CELL_COUNT)[:9000]
-    is_selected = (random.random(len(indices)) < 0.1) & (indices > 2000)
-    chunks = receiver.create_receiver_cells(result, indices, None).map_embedding(is_selected, lambda *chunk: chunk)
-    rows, embedding = map(np.concatenate, zip(*chunks, strict=True))
+@pytest.mark.parametrize(("chunk_size", "selected_share"), [(777, 0.1), (CELL_COUNT, 0.0005)])
+def test_chunks_have_the_embedding_of_the_selected_cells_that_are_not_withdrawn(
+    monkeypatch, chunk_size, selected_share
+):
+    random = np.random.default_rng(0)
+    expected = read_all_cells(create_receiver(), lambda chunk: chunk.embedding)
+    monkeypatch.setattr(cells_module, "_CELLS_PER_CHUNK", chunk_size)
+    order, withdrawn_rows = random.permutation(CELL_COUNT).astype(np.int32), np.arange(0, CELL_COUNT, 4)
+    indices = np.delete(np.argsort(order), withdrawn_rows)
+    is_selected = (random.random(len(indices)) < selected_share) & (indices > 2000)
+    cells = create_receiver(cell_order=order, withdrawn_rows=withdrawn_rows)
+    chunks = [chunk.select_cells(is_selected[chunk.rows]) for chunk in cells.iterate_chunks()]
+    rows, embedding = (np.concatenate([getattr(chunk, name) for chunk in chunks]) for name in ("rows", "embedding"))
+    assert len(rows) > 1
     np.testing.assert_array_equal(np.sort(rows), np.flatnonzero(is_selected))
-    np.testing.assert_array_equal(embedding, result.embed_cells()[indices[rows]])
+    np.testing.assert_array_equal(embedding, expected[indices[rows]])

@@ -1,18 +1,23 @@
+from types import SimpleNamespace
+
 import numpy as np
 
 from fedmatch.arrays import encode_arrays
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
-from fedmatch.releases.interfaces import ReceivedRelease, ReceiverCells
+from fedmatch.releases.interfaces import ReceivedRelease
 from fedmatch.releases.kinds import apply_releases
+from tests.results.samples import create_cells, read_all_cells
 
 
 def assign_labels(pairs):
     """Apply a release as 0.4.0 stored it."""
     content = ReleaseContent(encode_arrays({"labels": np.array([0, 1, -1], np.int32)}), ("B", "T"))
     release = ReceivedRelease(ReleaseRequest("0" * 24, "0" * 64, "rna", "labels", ("type",)), lambda: content)
-    scores, metacells = np.full(9, 0.5, np.float32), np.repeat(np.arange(3), 3)
-    cells = ReceiverCells(np.array(pairs), scores, metacells, np.array([[1], [0], [1]]), None, None, None)
-    return apply_releases([release], cells).labels["type"]
+    cells = create_cells(pairs, metacell_offsets=np.arange(0, 10, 3), neighbors=np.array([[1], [0], [1]]))
+    field = apply_releases([release], cells).labels["type"]
+    return SimpleNamespace(
+        codes=read_all_cells(cells, field.read_codes), scores=read_all_cells(cells, field.compute_scores)
+    )
 
 
 def test_score_falls_where_the_neighbourhood_has_another_label():

@@ -7,7 +7,8 @@ import pytest
 
 import fedmatch
 from fedmatch.errors import InputError
-from fedmatch.releases.imputation import impute_genes
+from fedmatch.releases.imputation import create_landmarks, impute_genes, sum_landmarks
+from fedmatch.results import lookup
 from fedmatch.results.annotate import copy_fields
 
 
@@ -73,7 +74,8 @@ def test_imputation_averages_within_a_population_and_keeps_missing_values():
     embedding = np.repeat(np.array([[1, 0], [-1, 0]], np.float32), 4, axis=0)
     pair_values = np.array([[1, np.nan], [3, np.nan], [8, 5]], np.float16)
     pairs = np.array([0, 0, 1, 1, 2, 2, 2, -1])
-    ((_, imputed),) = impute_genes(pair_values, pairs, np.repeat(np.arange(4), 2), embedding)
+    landmarks = create_landmarks(pairs[:-1], np.repeat(np.arange(4), 2)[:-1], embedding[:-1], 4)
+    imputed = impute_genes(landmarks, sum_landmarks(landmarks, pair_values), pair_values, pairs, embedding)
     np.testing.assert_allclose(imputed[:, 0], [1.75, 1.75, 2.25, 2.25, 8, 8, 8, np.nan])
     np.testing.assert_allclose(imputed[:, 1], [*[np.nan] * 4, 5, 5, 5, np.nan])
 
@@ -111,21 +113,53 @@ def test_own_columns_listed_in_uns_are_kept(result_path):
     assert data.obs.to_dict("list") == {"own": [7], "match_pair": [1]}
 
 
-def test_file_of_an_added_batch_does_not_get_the_results_of_an_earlier_one():
+def test_file_of_an_added_batch_does_not_get_the_results_of_an_earlier_one(tmp_path, monkeypatch):
     def copy_pairs(names):
-        copy_fields(
-            create_result(["a", "b", "c", "batch2_a", "batch2_b"]),
-            data := anndata.AnnData(obs=pd.DataFrame(index=names)),
-        )
+        fedmatch.annotate(data := anndata.AnnData(obs=pd.DataFrame(index=names)), tmp_path / "result.h5ad")
+        assert data.obsm["X_match"][:, 0].tolist() == (2 * data.obs["match_pair"]).tolist()
         return data.obs["match_pair"].tolist()
 
+    monkeypatch.setattr(lookup, "BLOCK_ROW_COUNT", 2)
+    create_result(["a", "b", "c", "batch2_a", "batch2_b"]).write_h5ad(tmp_path / "result.h5ad")
     assert copy_pairs(["a", "b", "c"]) == [0, 1, 2]
-    assert copy_pairs(["batch2_a", "batch2_b"]) == [3, 4]
+    assert copy_pairs(["batch2_b", "c", "batch2_a"]) == [4, 2, 3]
     with pytest.raises(InputError, match="after 'batch2_' for an added batch"):
         copy_pairs(["a", "b"])
 
 
-def test_export_of_an_earlier_release_with_row_numbers_annotates_no_subset():
-    data = anndata.AnnData(obs=pd.DataFrame(index=["0", "1"]))
+def test_export_of_an_earlier_release_with_row_numbers_annotates_no_subset(tmp_path):
+    create_result(["0", "1", "2"]).write_h5ad(tmp_path / "result.h5ad")
     with pytest.raises(InputError, match="not exactly the result's 3"):
-        copy_fields(create_result(["0", "1", "2"]), data)
+        fedmatch.annotate(anndata.AnnData(obs=pd.DataFrame(index=["0", "1"])), tmp_path / "result.h5ad")
+
+
+def test_two_results_fit_into_one_object_under_their_keys(result_path, tmp_path):
+    other, data = create_result(["c", "a"]), anndata.AnnData(obs=pd.DataFrame({"south_local": [7]}, index=["a"]))
+    other.obs["match_label"] = pd.Categorical([None, None], ["T"])
+    other.obsm["match_imputed"] = pd.DataFrame({"GNLY": [1.0, 2.0]}, other.obs_names)
+    other.write_h5ad(tmp_path / "other.h5ad")
+    fedmatch.annotate(data, result_path)
+    fedmatch.annotate(data, tmp_path / "other.h5ad", key_added="south", missing_label="none")
+    assert data.obs.to_dict("list") == {
+        "south_local": [7],
+        "match_pair": [0],
+        "south_pair": [1],
+        "south_label": ["none"],
+    }
+    assert set(data.obsm) == {"spatial", "X_match", "X_south", "south_imputed"}
+    data.write_h5ad(tmp_path / "data.h5ad")
+    fedmatch.annotate(data := anndata.read_h5ad(tmp_path / "data.h5ad"), result_path, key_added="south")
+    assert data.obs.to_dict("list") == {"south_local": [7], "match_pair": [0], "south_pair": [0]}
+    assert (set(data.obsm), set(data.uns)) == ({"spatial", "X_match", "X_south"}, {"match", "south"})
+
+
+@pytest.mark.parametrize(
+    ("key", "cause"),
+    [("cell", r"obs\['cell_pair'\]"), ("pca", r"obsm\['X_pca'\]"), ("log1p", r"uns\['log1p'\]"), ("a/b", "letters")],
+)
+def test_key_that_would_replace_own_fields_is_refused(result_path, key, cause):
+    data = anndata.AnnData(obs=pd.DataFrame({"cell_pair": [7]}, index=["a"]), uns={"log1p": {"base": 2}})
+    data.obsm["X_pca"] = np.ones((1, 2))
+    with pytest.raises(InputError, match=cause):
+        fedmatch.annotate(data, result_path, key_added=key)
+    assert (data.obs.to_dict("list"), list(data.obsm), list(data.uns)) == ({"cell_pair": [7]}, ["X_pca"], ["log1p"])

@@ -3,7 +3,7 @@ import pytest
 
 from fedmatch.arrays import encode_arrays
 from fedmatch.numerics.segments import encode_segments
-from fedmatch.results.encoding import decode_result, encode_result
+from fedmatch.results.encoding import decode_result, encode_result, expand_cells
 
 CELL_COUNT = 200_000
 
@@ -67,4 +67,4 @@ def test_compact_cells_are_expanded(pair_count):
         "cell_reason": np.array([0, 0, 4, 0, 0, 0], np.uint8),
         "pair_metacells": compact["pair_metacells"],
     }
-    assert encode_arrays(decode_result(encode_result(compact))) == encode_arrays(expected)
+    assert encode_arrays(expand_cells(decode_result(encode_result(compact)))) == encode_arrays(expected)

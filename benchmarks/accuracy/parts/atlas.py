@@ -23,8 +23,8 @@ from fedmatch.errors import InputError
 from fedmatch.links.resolve import resolve_links
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Parameters, Side, Spec
 from fedmatch.releases.interfaces import ReleaseError
-from fedmatch.releases.label_model import compute_label_probabilities
-from fedmatch.results.receiver import create_receiver_cells
+from fedmatch.releases.label_model import compute_probabilities, fit_label_model
+from fedmatch.results.cells import Cells, ResultCells
 from fedmatch.results.stored import StoredResult
 
 _DEPTHS = {"protein": (0.9, 0.6, 0.4), "rna": (0.9, 0.7, 0.5, 0.3)}
@@ -84,9 +84,15 @@ def _list_trials(settings: Settings) -> Iterator[Trial]:
 
 def _score_labels(dataset: PreparedDataset, result: Arrays, pair_labels: Array) -> Array:
     """Return the `match_label_score` of each cell, in stored order."""
-    cells = create_receiver_cells(StoredResult(None, dataset, result), np.arange(dataset.cell_count), None)
-    codes = np.append(pd.factorize(pair_labels)[0], -1)[cells.pairs]
-    return np.sqrt(compute_label_probabilities(codes, cells) * cells.scores)
+    cells = ResultCells(StoredResult(None, dataset, result))
+    pair_codes = np.append(pd.factorize(pair_labels)[0], -1).astype(np.int32)
+    coefficients = fit_label_model(pair_codes, cells)
+
+    def score_chunk(chunk: Cells) -> Array:
+        codes = pair_codes[chunk.pairs]
+        return np.sqrt(compute_probabilities(coefficients, chunk.embedding, codes) * (codes >= 0) * chunk.scores)
+
+    return np.concatenate(list(cells.map_chunks(score_chunk)))
 
 
 def _execute_transfers(run: Run, cache: InputCache) -> dict[str, object]:

@@ -20,10 +20,6 @@ class PartnerLabels(NamedTuple):
     codes: Array
     weights: Array
 
-    def sample_cells(self) -> "PartnerLabels":
-        rows = slice(None, None, len(self.codes) // MAX_SAMPLE_SIZE + 1)
-        return PartnerLabels(self.names, self.codes[rows].copy(), self.weights[rows].copy())
-
 
 class Agreement(NamedTuple):
     share: float | None

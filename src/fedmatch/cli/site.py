@@ -263,7 +263,7 @@ def export_site_result(
     from fedmatch.site.storage.layout import load_readable_layout
     from fedmatch.site.storage.results import expand_site_run_id
 
-    with warn_if_stalled(directory):
+    with warn_if_stalled(directory), show_progress() as report_progress:
         if run_id is not None and (atlas_name, atlas_version, dataset) == (None, None, None):
             run_id = expand_site_run_id(load_readable_layout(directory), run_id)
             warnings = export_result(
@@ -274,10 +274,18 @@ def export_site_result(
                 accept_lost_releases=accept_lost_releases,
                 offline=offline,
                 force=force,
+                report_progress=report_progress,
             )
         elif atlas_name is not None and (run_id, label_column, accept_lost_releases) == (None, None, False):
             warnings = export_atlas(
-                directory, atlas_name, output_path, atlas_version, dataset, offline=offline, force=force
+                directory,
+                atlas_name,
+                output_path,
+                atlas_version,
+                dataset,
+                offline=offline,
+                force=force,
+                report_progress=report_progress,
             )
         else:
             raise InputError(

@@ -23,23 +23,24 @@ class Composition(msgspec.Struct, frozen=True):
     """Where the declared lineages differ from the detected or the shared ones, and the local lineages."""
 
 
-def get_cell_lineages(dataset: PreparedDataset) -> Array:
-    """Return each cell's index into `CALL_NAMES`, in stored order. Format versions 1 and 2 have only unknown cells."""
-    lineages = np.full(dataset.cell_count, UNKNOWN_INDEX, np.uint8)
+def list_lineage_counts(totals: Array, local_counts: Array) -> list[LineageCount]:
+    """Return the lineages that occur. The arrays have the cells of each of `CALL_NAMES`."""
+    indices = np.flatnonzero(totals)
+    return [LineageCount(CALL_NAMES[index], int(totals[index]), int(local_counts[index])) for index in indices]
+
+
+def _count_lineages(dataset: PreparedDataset, first_metacell: int) -> Array:
+    """Count the cells from `first_metacell` on. Empty cells are unknown, and so are all of format versions 1 and 2."""
+    offsets, counts = dataset.metacell_offsets[first_metacell:], np.zeros(len(CALL_NAMES), np.int64)
     if dataset.metacell_lineages is not None:
-        nonempty = slice(dataset.cell_count - dataset.empty_cell_count)
-        lineages[nonempty] = np.repeat(dataset.metacell_lineages[:], np.diff(dataset.metacell_offsets[:]))[nonempty]
-    return lineages
-
-
-def count_lineages(cell_lineages: Array, is_local: Array) -> list[LineageCount]:
-    """Return the counts of the lineages that occur, in the order of `CALL_NAMES`."""
-    totals, local = (np.bincount(part, minlength=len(CALL_NAMES)) for part in (cell_lineages, cell_lineages[is_local]))
-    return [LineageCount(CALL_NAMES[index], int(totals[index]), int(local[index])) for index in np.flatnonzero(totals)]
+        sizes = np.diff(np.minimum(offsets, dataset.cell_count - dataset.empty_cell_count))
+        np.add.at(counts, dataset.metacell_lineages[first_metacell:], sizes)
+    counts[UNKNOWN_INDEX] += offsets[-1] - offsets[0] - counts.sum()
+    return counts
 
 
 def compute_composition(dataset: PreparedDataset) -> Composition:
-    counts = count_lineages(get_cell_lineages(dataset), np.arange(dataset.cell_count) >= dataset.shared_cell_count)
+    counts = list_lineage_counts(_count_lineages(dataset, 0), _count_lineages(dataset, dataset.shared_metacell_count))
     warnings = _list_warnings(dataset, counts)
     if dataset.lineage_floor and dataset.lineage_floor.local:
         warnings.append(dataset.lineage_floor.describe_local_lineages(dataset.options.mixes_lineages))

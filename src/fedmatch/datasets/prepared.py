@@ -221,12 +221,14 @@ class PreparedDataset:
         restored[self.cell_order[:]] = values
         return restored
 
-    def read_cell_names(self) -> Any:
-        """Return the cell names in input order, as a pyarrow string array."""
+    def read_cell_names(self, rows: slice = slice(None)) -> Any:
+        """Return the names of the input `rows`, as a pyarrow string array. It loads no other name."""
         import pyarrow as pa  # A serving site does not need it.
 
-        buffers = pa.py_buffer(self.cell_name_offsets), pa.py_buffer(self.cell_name_bytes)
-        return pa.LargeStringArray.from_buffers(self.cell_count, *buffers).cast(pa.string())
+        start, stop, _ = rows.indices(self.cell_count)
+        offsets = vars(self)["cell_name_offsets"][start : stop + 1]
+        buffers = offsets - offsets[0], vars(self)["cell_name_bytes"][offsets[0] : offsets[-1]]
+        return pa.LargeStringArray.from_buffers(stop - start, *map(pa.py_buffer, buffers)).cast(pa.string())
 
     def read_coordinates(self) -> Array | None:
         """Return the float32 tissue coordinates in input order, if the source has them."""

@@ -180,6 +180,11 @@ class _LazyDataset(PreparedDataset):
         return len(vars(self)["metacell_components"])
 
 
+def open_array(dataset: PreparedDataset, name: str) -> Any:
+    """Return the field `name` of `dataset` for reading ranges of rows. Its attribute would load and keep all."""
+    return vars(dataset)[name]
+
+
 class VerifiedDataset:
     """A dataset whose manifest is read from `manifest_directory` and whose arrays have copies in `directories`.
 
@@ -191,11 +196,11 @@ class VerifiedDataset:
     ) -> None:
         self.files: dict[str, ArrayFile] = {}
 
-        def open_array(name: str, checksum: str) -> Array:
+        def open_file(name: str, checksum: str) -> Array:
             self.files[name] = ArrayFile([path / f"{name}.npy" for path in directories], checksum, on_damage)
             return cast(Array, self.files[name])
 
-        dataset = load_dataset(manifest_directory, open_array)
+        dataset = load_dataset(manifest_directory, open_file)
         self.digest, self._fields = dataset.digest, vars(dataset)
 
     def create_view(self) -> PreparedDataset:

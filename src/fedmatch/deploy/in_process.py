@@ -29,9 +29,8 @@ from fedmatch.protocol.versions import compute_digest, compute_version
 from fedmatch.releases.filters import select_cells
 from fedmatch.releases.kinds import KINDS
 from fedmatch.report.summary import RunSummary, summarize_run
-from fedmatch.results.encoding import expand_cells
-from fedmatch.results.export import build_anndata
 from fedmatch.results.fields import ResultFields
+from fedmatch.results.lookup import FieldsSource, load_cells
 from fedmatch.results.stored import StoredResult
 from fedmatch.site.export import has_positional_names
 from fedmatch.site.storage.catalog import list_registrations
@@ -88,7 +87,7 @@ def _compute_run(spec: Spec, models: Mapping[Side, SiteModel]) -> tuple[RunRecor
     state, reason = propose_outcome(record)
     if state != "succeeded":
         raise RunError(f"the run is {state}: {reason}")
-    arrays = {side: expand_cells(models[side].compute_result(states[side])) for side in SIDES}
+    arrays = {side: models[side].compute_result(states[side]) for side in SIDES}
     outcome = Outcome(state, reason, time.time() - record.submitted_at)
     return msgspec.structs.replace(record, outcome=outcome, outcome_stage=OutcomeStage.SETTLED), arrays
 
@@ -119,18 +118,12 @@ def _export_results(
         sender, pair_metacells = _create_sender(layouts[side], dataset), results[side].get_pair_metacells()
         content = KINDS[kind].compute_release(request, sender, dataset, pair_metacells)
         write_release(layouts[PARTNER_SIDES[side]], request, content)
-    return {
-        side: build_anndata(
-            ResultFields(
-                results[side],
-                read_releases(layouts[side], run_id, version),
-                None,
-                has_positional_names(layouts[side], results[side].dataset.digest),
-            ),
-            cell_names[side],
-        )
-        for side in SIDES
-    }
+    exports = {}
+    for side, layout in layouts.items():
+        is_positional = has_positional_names(layout, results[side].dataset.digest)
+        fields = ResultFields(results[side], read_releases(layout, run_id, version), None, is_positional)
+        exports[side] = load_cells(FieldsSource(fields), cell_names[side])
+    return exports
 
 
 def match_in_process(

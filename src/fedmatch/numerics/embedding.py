@@ -3,7 +3,6 @@
 Results store the embedding's parameters and not its values, so the arithmetic here is part of their format.
 """
 
-from concurrent.futures import Executor
 from typing import Protocol
 
 import numpy as np
@@ -15,6 +14,8 @@ from fedmatch.numerics.vectors import freeze_array, transform_rows
 DIMENSION_COUNT = 32
 _CELLS_PER_CHUNK = 80_000
 """With smaller chunks, threads mostly wait for the GIL; see journal/speed-sites.md."""
+_MAX_SKIPPED_CELL_COUNT = 1000
+"""Cells that are farther apart are read one by one."""
 TERM_COUNT = 25
 """Components per pass of the kernel. A constant lets the compiler keep the sums in registers."""
 
@@ -98,33 +99,39 @@ def split_metacells(first_cells: Array) -> list[slice]:
     return list(map(slice, starts, [*starts[1:], len(first_cells)]))
 
 
-def embed_cells(dataset: Components, result: Arrays, cell_rows: Array | None, executor: Executor | None) -> Array:
-    """Return each cell's float32 coordinates in the embedding of `result`, in row `cell_rows[cell]` or in stored order.
+class CellEmbedder:
+    """The embedding of `result`.
 
-    With `scores(x) = (x - embedding_mean) @ embedding_loadings`, they are the scores of the cell's components plus
-    `embedding_metacell_weight` times those of its meta-cell's. An empty cell is at the origin.
+    With `scores(x) = (x - embedding_mean) @ embedding_loadings`, a cell's coordinates are the scores of its components
+    plus `embedding_metacell_weight` times those of its meta-cell's. An empty cell is at the origin.
     """
-    coordinates = np.zeros((len(dataset.cell_components), DIMENSION_COUNT), np.float32)
-    loadings, metacell_weight = result["embedding_loadings"], float(result["embedding_metacell_weight"][0])
-    intercept = transform_rows(result["embedding_mean"][None], loadings)
-    cell_loadings = pad_loadings(loadings * dataset.component_scales[:, None])
-    all_offsets = np.array(dataset.metacell_offsets, np.int64)
-    all_offsets[-1] -= dataset.empty_cell_count
 
-    def embed_chunk(metacells: slice) -> None:
-        offsets = all_offsets[metacells.start : metacells.stop + 1]
-        cells = slice(offsets[0], offsets[-1])
-        components, offsets = freeze_array(dataset.cell_components[cells], np.int16), offsets - offsets[0]
-        directions = allocate_aligned((len(components), DIMENSION_COUNT), np.float32)
-        norms = np.empty(len(components), np.float32)
-        values = np.zeros(np.diff(offsets).max() * components.shape[1] + TERM_COUNT, np.float32)
-        vectors = transform_rows(dataset.metacell_components[metacells], loadings) - intercept
-        shifts = metacell_weight * vectors - intercept
-        _embed_cells(components.ravel(), offsets, cell_loadings, shifts, values, directions.ravel(), norms)
-        release_pages(components)
-        directions *= norms[:, None]
-        coordinates[cells if cell_rows is None else cell_rows[cells]] = directions
+    def __init__(self, dataset: Components, result: Arrays) -> None:
+        loadings, metacell_weight = result["embedding_loadings"], float(result["embedding_metacell_weight"][0])
+        intercept = transform_rows(result["embedding_mean"][None], loadings)
+        self._shifts = metacell_weight * (transform_rows(dataset.metacell_components, loadings) - intercept) - intercept
+        self._loadings = pad_loadings(loadings * dataset.component_scales[:, None])
+        self._components, self._offsets = dataset.cell_components, np.array(dataset.metacell_offsets, np.int64)
+        self._offsets[-1] -= dataset.empty_cell_count
 
-    chunks = split_metacells(all_offsets[:-1])
-    list(executor.map(embed_chunk, chunks) if executor else map(embed_chunk, chunks))
-    return coordinates
+    def _read_components(self, cells: Array) -> Array:
+        if len(cells) * _MAX_SKIPPED_CELL_COUNT < cells[-1] - cells[0]:
+            return self._components[cells]
+        components = self._components[cells[0] : cells[-1] + 1]
+        return components if len(components) == len(cells) else components.take(cells - cells[0], axis=0)
+
+    def embed_cells(self, indices: Array) -> Array:
+        """Return the float32 coordinates of the cells with the ascending `indices` into the stored order."""
+        coordinates = allocate_aligned((len(indices), DIMENSION_COUNT), np.float32)
+        cells = indices[: np.searchsorted(indices, self._offsets[-1])]
+        directions, coordinates[len(cells) :] = coordinates[: len(cells)], 0
+        if len(cells):
+            first, stop = np.searchsorted(self._offsets, cells[[0, -1]], "right") - [1, 0]
+            offsets = np.searchsorted(cells, self._offsets[first : stop + 1])
+            components, norms = freeze_array(self._read_components(cells), np.int16), np.empty(len(cells), np.float32)
+            values = np.zeros(np.diff(offsets).max() * components.shape[1] + TERM_COUNT, np.float32)
+            shifts = self._shifts[first:stop]
+            _embed_cells(components.ravel(), offsets, self._loadings, shifts, values, directions.ravel(), norms)
+            release_pages(components)
+            directions *= norms[:, None]
+        return coordinates

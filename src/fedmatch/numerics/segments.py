@@ -7,7 +7,7 @@ the entries, are the segment's levels, at most 256, and each cell stores the ind
 
 import numpy as np
 
-from fedmatch.arrays import Array, Arrays
+from fedmatch.arrays import Array, Arrays, list_ranges
 from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
 
 _LEVEL_COUNT = 256
@@ -80,12 +80,53 @@ def encode_segments(pair_numbers: Array, codes: Array) -> Arrays:
     }
 
 
-def decode_segments(arrays: Arrays) -> tuple[Array, Array]:
-    """Return the arguments of `encode_segments`."""
-    lows, distances = arrays["compact_entry_ranges"]
-    lengths, level_counts = distances.astype(np.intp) + 1, arrays["compact_last_levels"].astype(np.intp) + 1
-    levels = np.repeat(np.cumsum(level_counts) - level_counts, arrays["compact_segment_sizes"])
-    levels += arrays["compact_levels"]
-    shifts = (lows - (np.cumsum(lengths) - lengths)).astype(np.uint8)  # A code is its level plus this, modulo 256.
-    codes = np.repeat(shifts, lengths)[levels] + levels.astype(np.uint8)
-    return np.repeat(arrays["compact_entry_numbers"], lengths)[levels], codes
+@compile_borrowing
+def _decode_segments(
+    levels: Array, segments: Array, entries: Array, table: Array, numbers: Array, codes: Array
+) -> None:
+    """The arguments are those of `_encode_segments`. `table` is scratch memory for the levels of one segment."""
+    start, entry = 0, 0
+    for segment in range(segments.shape[1]):
+        level_count = 0
+        while level_count <= segments[1, segment]:
+            for distance in range(entries[2, entry] + 1):
+                table[0, level_count], table[1, level_count] = entries[0, entry], entries[1, entry] + distance
+                level_count += 1
+            entry += 1
+        for cell in range(np.uint64(start), np.uint64(start + segments[0, segment])):
+            numbers[cell], codes[cell] = table[0, levels[cell]], table[1, levels[cell]]
+        start += segments[0, segment]
+
+
+class SegmentReader:
+    """Decodes any range of the cells in the output of `encode_segments`."""
+
+    def __init__(self, arrays: Arrays) -> None:
+        self._arrays = arrays
+        self._segments = np.array([arrays["compact_segment_sizes"], arrays["compact_last_levels"]], np.uint32)
+        self._cell_offsets = np.r_[0, np.cumsum(self._segments[0], dtype=np.int64)]
+        level_stops = np.cumsum(self._segments[1] + 1, dtype=np.int64)
+        entry_level_stops = np.cumsum(arrays["compact_entry_ranges"][1].astype(np.uint16) + 1, dtype=np.int64)
+        self._entry_offsets = np.r_[0, np.searchsorted(entry_level_stops, level_stops) + 1]
+
+    def read_cells(self, cells: slice) -> tuple[Array, Array]:
+        """Return the uint32 pair numbers and the codes of `cells`."""
+        first, stop = np.searchsorted(self._cell_offsets, [cells.start + 1, cells.stop]) - [1, 0]
+        start, rows = self._cell_offsets[first], slice(*self._entry_offsets[[first, stop]])
+        levels = self._arrays["compact_levels"][start : self._cell_offsets[stop]]
+        entries = [self._arrays["compact_entry_numbers"][rows], *self._arrays["compact_entry_ranges"][:, rows]]
+        numbers, codes = np.empty(len(levels), np.uint32), np.empty_like(levels)
+        segments, table = self._segments[:, first:stop].copy(), np.empty((2, _LEVEL_COUNT), np.uint32)
+        _decode_segments(levels, segments, np.array(entries, np.uint32), table, numbers, codes)
+        kept = slice(cells.start - start, cells.stop - start)
+        return numbers[kept], codes[kept]
+
+
+def erase_segment_cells(arrays: Arrays, is_erased: Array) -> Arrays:
+    """Return what `encode_segments` would have, had the cells with `is_erased` had the pair number and the code 0."""
+    reader, parts = SegmentReader(arrays), []
+    for cells in list_ranges(len(is_erased), _CELLS_PER_CALL):
+        numbers, codes = reader.read_cells(cells)
+        is_kept = ~is_erased[cells]
+        parts.append(encode_segments(np.multiply(numbers, is_kept, numbers), np.multiply(codes, is_kept, codes)))
+    return {name: np.concatenate([part[name] for part in parts], -1, dtype=arrays[name].dtype) for name in parts[0]}

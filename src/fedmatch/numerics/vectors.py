@@ -5,7 +5,7 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.numerics.kernels import compile_kernel
 
-_MIN_SCALE = 1e-12
+MIN_SCALE = 1e-12
 
 
 def freeze_array(values: Array, data_type: type[np.generic]) -> Array:
@@ -17,7 +17,7 @@ def freeze_array(values: Array, data_type: type[np.generic]) -> Array:
 
 def divide_safely(values: Array, scales: Array) -> Array:
     """Return `values / scales`, with 0 where the scale is negligible."""
-    return values / np.where(scales > _MIN_SCALE, scales, np.inf)
+    return values / np.where(scales > MIN_SCALE, scales, np.inf)
 
 
 @compile_kernel

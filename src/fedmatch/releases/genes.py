@@ -5,15 +5,15 @@ The array `values` is float16[pair, gene]. A gene that would be constant is with
 each suppressed value with NaN.
 """
 
-from collections.abc import Iterator, Sequence
-from functools import partial
+from collections.abc import Callable, Sequence
+from functools import cache, partial
 from itertools import groupby
 from typing import Annotated, Literal
 
 import msgspec
 import numpy as np
 
-from fedmatch.arrays import Array, decode_arrays, describe_arrays, encode_arrays
+from fedmatch.arrays import Array, decode_arrays, describe_arrays, encode_arrays, list_ranges
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import PolicyError
 from fedmatch.links.resolve import GeneIndex
@@ -25,15 +25,15 @@ from fedmatch.releases.gene_quality import (
     assess_gene,
     compute_predictabilities,
 )
-from fedmatch.releases.imputation import impute_genes
+from fedmatch.releases.imputation import Landmarks, find_landmarks, impute_genes, sum_landmarks
 from fedmatch.releases.interfaces import (
+    Imputer,
     Permissions,
     ReceivedRelease,
     ReceiverCells,
     ReleasedFields,
     ReleaseError,
     Sender,
-    Tile,
 )
 
 POLICY_KEYS: tuple[str, ...] = ("released_genes",)
@@ -141,12 +141,12 @@ def _read_pair_values(origins: Sequence[tuple[ReceivedRelease, int]]) -> Array:
     return np.hstack(blocks)
 
 
-def _generate_tiles(origins: Sequence[tuple[ReceivedRelease, int]], cells: ReceiverCells) -> Iterator[Tile]:
-    for start in range(0, len(origins), MAX_GENE_COUNT):
-        columns = slice(start, min(start + MAX_GENE_COUNT, len(origins)))
-        pair_values = _read_pair_values(origins[columns])
-        for rows, values in impute_genes(pair_values, cells.pairs, cells.metacells, cells.get_embedding()):
-            yield Tile(rows, columns, values)
+def _create_imputer(
+    names: Sequence[str], origins: Sequence[tuple[ReceivedRelease, int]], get_landmarks: Callable[[], Landmarks]
+) -> Imputer:
+    """It reads the values again for each block of cells, because those of all genes may not fit into memory."""
+    get_sums = cache(lambda: sum_landmarks(get_landmarks(), _read_pair_values(origins)))
+    return Imputer(names, lambda *cells: impute_genes(get_landmarks(), get_sums(), _read_pair_values(origins), *cells))
 
 
 def _choose_column_names(genes: Sequence[str]) -> list[str]:
@@ -166,7 +166,9 @@ def apply_releases(releases: Sequence[ReceivedRelease], cells: ReceiverCells, fi
     origins = {
         name: (release, index) for release in reversed(releases) for index, name in enumerate(release.request.names)
     }
-    fields.imputed_names = _choose_column_names(list(origins))
+    names, get_landmarks = _choose_column_names(list(origins)), cache(partial(find_landmarks, cells))
     qualities = {release: _read_qualities(release) for release in releases}
-    fields.gene_qualities = [qualities[release][index] for release, index in origins.values()]
-    fields.generate_imputed_tiles = partial(_generate_tiles, list(origins.values()), cells)
+    for name, (release, index) in zip(names, origins.values(), strict=True):
+        fields.gene_qualities[name] = qualities[release][index]
+    for columns in list_ranges(len(names), MAX_GENE_COUNT):
+        fields.imputers.append(_create_imputer(names[columns], list(origins.values())[columns], get_landmarks))

@@ -63,40 +63,58 @@ class ReceivedRelease(NamedTuple):
     read_content: Callable[[], ReleaseContent]
 
 
-class EmbeddingMapper(Protocol):
-    def __call__(self, is_selected: Array, function: Callable[[Array, Array], _Result]) -> list[_Result]:
-        """Call `function` with the rows and the embedding of each chunk of the selected cells, on several threads."""
+class CellChunk(Protocol):
+    """Exported cells of the receiver's result, in the order of the dataset, which keeps similar cells together."""
+
+    @property
+    def rows(self) -> Array:
+        """In the export."""
+
+    @property
+    def pairs(self) -> Array: ...
+    @property
+    def scores(self) -> Array: ...
+    @property
+    def metacells(self) -> Array: ...
+    @property
+    def embedding(self) -> Array: ...
+    def select_cells(self, selection: Array) -> "CellChunk":
+        """`selection` is a mask or ascending indices."""
 
 
-class ReceiverCells(NamedTuple):
-    """The exported rows of the receiver's result."""
+class ReceiverCells(Protocol):
+    """All exported cells of the receiver's result."""
 
-    pairs: Array
-    scores: Array
-    metacells: Array
-    neighbors: Array
-    """int32[meta-cell, rank]"""
-    get_embedding: Callable[[], Array]
-    stored_order: Array
-    """The rows in the order of the dataset, which keeps similar cells together."""
-    map_embedding: EmbeddingMapper
+    row_count: int
+
+    @property
+    def neighbors(self) -> Array:
+        """int32[meta-cell, rank]"""
+
+    @property
+    def pair_counts(self) -> Array:
+        """The number of cells of each pair."""
+
+    def iterate_chunks(self) -> Iterator[CellChunk]: ...
+    def map_chunks(self, function: Callable[[CellChunk], _Result]) -> Iterator[_Result]:
+        """Yield the result for each chunk in order. `function` runs on several threads."""
 
 
 class LabelField(NamedTuple):
     names: tuple[str, ...]
-    codes: Array
-    """An index into `names` for each cell, or -1."""
-    scores: Array
+    read_codes: Callable[[CellChunk], Array]
+    """Returns an index into `names` for each cell, or -1."""
+    compute_scores: Callable[[CellChunk], Array]
     is_version_1: bool = False
     """The release is exported as it was by version 1, without fields of its own."""
 
 
-class Tile(NamedTuple):
-    """A rectangle of the imputed values: float32[cell, gene]."""
+class Imputer(NamedTuple):
+    """At most about 100 columns of the imputed values, so that those of a block of cells fit into memory."""
 
-    rows: slice
-    columns: slice
-    values: Array
+    names: Sequence[str]
+    impute: Callable[[Array, Array], Array]
+    """Maps the pairs and the embedding of any cells to float32[cell, name]. One thread calls it."""
 
 
 @dataclass
@@ -105,10 +123,9 @@ class ReleasedFields:
 
     labels: dict[str, LabelField] = field(default_factory=dict)
     """By the sender's column, newest first."""
-    imputed_names: list[str] = field(default_factory=list)
-    gene_qualities: list[GeneQuality] = field(default_factory=list)
-    """For each of `imputed_names`."""
-    generate_imputed_tiles: Callable[[], Iterator[Tile]] = lambda: iter(())
+    imputers: list[Imputer] = field(default_factory=list)
+    gene_qualities: dict[str, GeneQuality] = field(default_factory=dict)
+    """By the name of the imputed column."""
 
 
 class Kind(Protocol):

@@ -4,22 +4,24 @@ The receiver fits it to the transferred labels themselves. Exports recompute it,
 format of a release. See journal/label-scores.md.
 """
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.numerics.elementary import compute_exponential, compute_logarithm
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_scalar_exponential
+from fedmatch.numerics.embedding import DIMENSION_COUNT
+from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_kernel
 from fedmatch.numerics.linear_algebra import sum_rows
-from fedmatch.numerics.vectors import normalize_rows, transform_rows
-from fedmatch.releases.interfaces import ReceiverCells
+from fedmatch.numerics.vectors import MIN_SCALE, add_product, normalize_rows, transform_rows
+from fedmatch.releases.interfaces import CellChunk, ReceiverCells
 
 _SAMPLE_SIZE = 8000
 _PENALTY = 0.002
 """On the squared coefficients, for features of unit length and a loss whose weights sum to 1."""
 _ITERATION_COUNT, _MOMENTUM = 60, 0.9
 """Of Nesterov's method. Its step is 1, because the loss's curvature is about that at most."""
-_MAX_BLOCK_SIZE = 2**16
-"""The probabilities that are computed at once."""
+_TILE_SIZE = 128
 
 
 def _compute_features(embedding: Array) -> Array:
@@ -59,37 +61,72 @@ def _fit_coefficients(features: Array, codes: Array, weights: Array, label_count
     return coefficients
 
 
-def _sample_cells(codes: Array, cells: ReceiverCells, counts: Array) -> Array:
-    """Return the mask of evenly spaced cells of each label, equally many unless the label has fewer."""
-    stored_codes = codes[cells.stored_order].astype(np.min_scalar_type(-len(counts)))
-    order = cells.stored_order[np.argsort(stored_codes, kind="stable")][len(codes) - counts.sum() :]
-    is_sampled, quota = np.zeros(len(codes), bool), max(_SAMPLE_SIZE // int(np.count_nonzero(counts)), 1)
-    for rows in np.split(order, np.cumsum(counts)[:-1]):
-        count = min(len(rows), quota)
-        is_sampled[rows[np.arange(count) * len(rows) // max(count, 1)]] = True
-    return is_sampled
+def _sample_cells(pair_codes: Array, cells: ReceiverCells, counts: Array) -> Iterator[CellChunk]:
+    """Yield cells of each label that are evenly spaced in stored order, equally many unless the label has fewer."""
+    sizes = np.minimum(counts, max(_SAMPLE_SIZE // int(np.count_nonzero(counts)), 1))
+    labels = np.repeat(np.arange(len(counts)), sizes)
+    ranks = (np.arange(len(labels)) - (np.cumsum(sizes) - sizes)[labels]) * counts[labels] // sizes[labels]
+    pair_keys = (pair_codes + 1).astype(np.min_scalar_type(pair_codes.max() + 1))
+    for chunk in cells.iterate_chunks():
+        keys = pair_keys.take(chunk.pairs)
+        order = np.argsort(keys, kind="stable")
+        starts = np.searchsorted(keys[order], np.arange(1, len(counts) + 2))
+        is_inside = (ranks >= 0) & (ranks < (chunk_counts := np.diff(starts)[labels]))
+        yield chunk.select_cells(np.sort(order[(starts[labels] + ranks)[is_inside]]))
+        ranks -= chunk_counts
 
 
-def compute_label_probabilities(codes: Array, cells: ReceiverCells) -> Array:
-    """Return the float32 probability of each cell's element of `codes`; 0 where that is -1.
+def fit_label_model(pair_codes: Array, cells: ReceiverCells) -> Array:
+    """Return the coefficients. `pair_codes` has each pair's label or -1, and then -1 for the unmatched cells.
 
     A cell's weight is its match score over the square root of its label's cell count, so rare labels are fitted too.
     """
-    is_labelled, probabilities = codes >= 0, np.zeros(len(codes), np.float32)
-    if not len(counts := np.bincount(codes[is_labelled])):
-        return probabilities
-    chunks = cells.map_embedding(_sample_cells(codes, cells, counts), lambda rows, embedding: (rows, embedding))
-    sample, sample_embedding = map(np.concatenate, zip(*chunks, strict=True))
-    sample_codes = codes[sample]
-    weights = (cells.scores[sample] + 1e-6) * np.sqrt(counts[sample_codes]) / np.bincount(sample_codes)[sample_codes]
-    coefficients = _fit_coefficients(_compute_features(sample_embedding), sample_codes, weights, len(counts))
-    block_size = max(_MAX_BLOCK_SIZE // max(coefficients.shape), 1)
+    counts = np.trim_zeros(np.bincount(pair_codes[:-1] + 1, cells.pair_counts)[1:].astype(np.int64), "b")
+    if not len(counts):
+        return np.zeros((1, DIMENSION_COUNT + 1), np.float32)
+    parts = [(chunk.pairs, chunk.scores, chunk.embedding) for chunk in _sample_cells(pair_codes, cells, counts)]
+    pairs, scores, embedding = map(np.concatenate, zip(*parts, strict=True))
+    codes = pair_codes[pairs]
+    weights = (scores + 1e-6) * np.sqrt(counts[codes]) / np.bincount(codes)[codes]
+    return _fit_coefficients(_compute_features(embedding), codes, weights, len(counts))
 
-    def score_chunk(rows: Array, embedding: Array) -> None:
-        for start in range(0, len(rows), block_size):
-            block = rows[start : start + block_size]
-            predicted = _predict_labels(_compute_features(embedding[start : start + block_size]), coefficients)
-            probabilities[block] = predicted[codes[block], np.arange(len(block))]
 
-    cells.map_embedding(is_labelled, score_chunk)
+@compile_borrowing
+def _score_tiles(
+    embedding: Array, codes: Array, coefficients: Array, features: Array, logits: Array, probabilities: Array
+) -> None:
+    """Like `_predict_labels`, for tiles of cells that stay in the cache. `features` and `logits` are scratch memory."""
+    sums = features[-1]
+    for start in range(0, len(codes), _TILE_SIZE):
+        count = min(_TILE_SIZE, len(codes) - start)
+        for cell in range(count):
+            for column in range(DIMENSION_COUNT):
+                features[column, cell] = embedding[start + cell, column]
+        sums[:] = 0
+        for column in range(DIMENSION_COUNT):
+            for cell in range(_TILE_SIZE):
+                sums[cell] += features[column, cell] * features[column, cell]
+        for cell in range(_TILE_SIZE):
+            norm = np.sqrt(sums[cell])
+            sums[cell] = norm if norm > np.float32(MIN_SCALE) else np.float32(np.inf)
+        for column in range(DIMENSION_COUNT):
+            for cell in range(_TILE_SIZE):
+                features[column, cell] /= sums[cell]
+        sums[:] = 1
+        logits[:] = 0
+        add_product(coefficients, features, logits)
+        sums[:] = 0
+        for row in logits:
+            for cell in range(_TILE_SIZE):
+                row[cell] = compute_scalar_exponential(row[cell])
+                sums[cell] += row[cell]
+        for cell in range(count):
+            probabilities[start + cell] = logits[max(codes[start + cell], 0), cell] / sums[cell]
+
+
+def compute_probabilities(coefficients: Array, embedding: Array, codes: Array) -> Array:
+    """Return the float32 probability of each cell's element of the int32 `codes`; an arbitrary one for -1."""
+    features, logits = (allocate_aligned((count, _TILE_SIZE), np.float32) for count in coefficients.shape[::-1])
+    features[:], probabilities = 0, np.empty(len(codes), np.float32)
+    _score_tiles(embedding, codes, coefficients, features, logits, probabilities)
     return probabilities

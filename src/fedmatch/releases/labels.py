@@ -3,16 +3,17 @@
 The array `labels` is int32[pair]: an index into `label_names`, or -1 if the label is suppressed.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 import numpy as np
 
-from fedmatch.arrays import Array, decode_arrays, describe_arrays, encode_arrays
+from fedmatch.arrays import Array, Arrays, decode_arrays, describe_arrays, encode_arrays
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.protocol.releases import CONTENT_VERSION, ReleaseContent, ReleaseRequest
 from fedmatch.protocol.spec import Side
 from fedmatch.releases.interfaces import (
+    CellChunk,
     LabelField,
     Permissions,
     ReceivedRelease,
@@ -22,7 +23,7 @@ from fedmatch.releases.interfaces import (
     Sender,
     describe_refusal,
 )
-from fedmatch.releases.label_model import compute_label_probabilities
+from fedmatch.releases.label_model import compute_probabilities, fit_label_model
 
 POLICY_KEYS: tuple[str, ...] = ("released_labels", "cell_columns")
 IS_ORDERED = True
@@ -70,32 +71,54 @@ def is_valid_content(request: ReleaseRequest, content: ReleaseContent, pair_coun
     )
 
 
-def _compute_agreement(codes: Array, cells: ReceiverCells) -> Array:
-    """Return the share of each cell's label among the labelled cells of its meta-cell and that one's neighbours."""
+_Scorer = Callable[[CellChunk, Array], Array]
+"""Maps cells and their codes to a float32 for each, which is arbitrary for the code -1."""
+
+
+def _fit_agreement(pair_codes: Array, cells: ReceiverCells) -> _Scorer:
+    """Score the share of a cell's label among the labelled cells of its meta-cell and that one's neighbours."""
     from scipy.sparse import csr_array  # A sender does not need it.
 
-    metacell_count, is_labelled = len(cells.neighbors), codes >= 0
-    metacells, agreement = cells.metacells[is_labelled], np.zeros(len(codes), np.float32)
-    entries = np.ones(len(metacells), np.int32), (metacells, codes[is_labelled])
-    counts = csr_array(entries, shape=(metacell_count, codes.max(initial=0) + 1))
+    counts = csr_array((len(cells.neighbors), pair_codes.max() + 2), dtype=np.int32)
+    for chunk in cells.iterate_chunks():
+        is_labelled = (codes := pair_codes[chunk.pairs]) >= 0
+        entries = np.ones(np.count_nonzero(is_labelled), np.int32), (chunk.metacells[is_labelled], codes[is_labelled])
+        counts += csr_array(entries, shape=counts.shape)
     totals = sum((counts[column] for column in cells.neighbors.T), start=counts)
-    if len(metacells):
-        agreement[is_labelled] = totals[metacells, codes[is_labelled]] / totals.sum(axis=1)[metacells]
-    return agreement
+    sums = np.maximum(totals.sum(axis=1), 1)
+
+    def compute_agreement(chunk: CellChunk, codes: Array) -> Array:
+        shares = totals[chunk.metacells, codes] / sums[chunk.metacells] if len(codes) else codes
+        return shares.astype(np.float32) * chunk.scores
+
+    return compute_agreement
+
+
+def _create_scorer(version: int, arrays: Arrays, pair_codes: Array, cells: ReceiverCells) -> _Scorer:
+    if "shares" in arrays:  # Version 1 also sent the label's share of the sender's pool, in percent.
+        shares = np.append(arrays["shares"], np.uint8(0)).astype(np.float32)
+        return lambda chunk, _: shares[chunk.pairs] / 100 * chunk.scores
+    if version < CONTENT_VERSION:
+        return _fit_agreement(pair_codes, cells)
+    coefficients = fit_label_model(pair_codes, cells)
+    return lambda chunk, codes: np.sqrt(compute_probabilities(coefficients, chunk.embedding, codes) * chunk.scores)
 
 
 def _assign_labels(release: ReceivedRelease, cells: ReceiverCells) -> LabelField:
     """A cell takes its pair's label; other cells set only the score, as the content's version defines it."""
     content = release.read_content()
     arrays = decode_arrays(content.arrays)
-    codes = np.append(arrays["labels"], np.int32(-1))[cells.pairs]
-    if is_version_1 := "shares" in arrays:  # It also sent the label's share of the sender's pool, in percent.
-        scores = np.append(arrays["shares"], np.uint8(0)).astype(np.float32)[cells.pairs] / 100 * cells.scores
-    elif content.version < CONTENT_VERSION:
-        scores = _compute_agreement(codes, cells) * cells.scores
-    else:
-        scores = np.sqrt(compute_label_probabilities(codes, cells) * cells.scores)
-    return LabelField(content.label_names, codes, np.where(codes >= 0, scores, np.float32("nan")), is_version_1)
+    pair_codes = np.append(arrays["labels"], np.int32(-1))
+    score_cells = _create_scorer(content.version, arrays, pair_codes, cells)
+
+    def read_codes(chunk: CellChunk) -> Array:
+        return pair_codes.take(chunk.pairs)
+
+    def compute_scores(chunk: CellChunk) -> Array:
+        codes = read_codes(chunk)
+        return np.where(codes >= 0, score_cells(chunk, codes), np.float32("nan"))
+
+    return LabelField(content.label_names, read_codes, compute_scores, "shares" in arrays)
 
 
 def apply_releases(releases: Sequence[ReceivedRelease], cells: ReceiverCells, fields: ReleasedFields) -> None:

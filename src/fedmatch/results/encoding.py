@@ -8,12 +8,17 @@ A compressor would make the stored bytes depend on its version, and would length
 
 import numpy as np
 
-from fedmatch.arrays import Array, Arrays, decode_arrays, encode_arrays
-from fedmatch.numerics.segments import decode_segments, encode_segments
+from fedmatch.arrays import Array, Arrays, decode_arrays, encode_arrays, list_ranges, repeat_in_range
+from fedmatch.numerics.segments import SegmentReader, erase_segment_cells
 
 CELL_PREFIX, METACELL_PREFIX = "cell_", "metacell_"
 _SCORE_BIT_COUNT = 14
 """The sign and the highest exponent bit of a float16 from 0 to 1 are zero, so they can hold the status."""
+_CELLS_PER_COUNT = 2**20
+
+
+def _is_by_cell(name: str) -> bool:
+    return name in ("pair", "status", "score") or name.startswith(CELL_PREFIX)
 
 
 def _can_pack_cells(arrays: Arrays) -> bool:
@@ -40,28 +45,55 @@ def encode_result(arrays: Arrays) -> bytes:
     return encode_arrays(packed)
 
 
-def expand_cells(result: Arrays) -> Arrays:
-    """Return a compact `result` with `pair`, `status`, `score` and `cell_reason` in place of its `compact_` arrays.
+class CellReader:
+    """Reads a range of the arrays by cell: `pair`, `status`, `score` and those that start with `CELL_PREFIX`.
 
-    A pair number is the pair plus 1. The code of a matched cell selects its score, and that of another is its reason.
+    In the compact encoding, a pair number is the pair plus 1. The code of a matched cell selects its score, and that of
+    another is its reason.
     """
-    pair_numbers, codes = decode_segments(result)
-    pairs = pair_numbers.astype(np.int32) - 1
-    sizes, pivots = result["compact_metacell_sizes"], result["pair_metacells"][: result["compact_pivot_count"][0]]
-    pivot_pairs, is_matched = np.full(len(sizes), -2, np.int32), pairs >= 0
-    pivot_pairs[pivots] = np.arange(len(pivots))
-    return {name: array for name, array in result.items() if not name.startswith("compact_")} | {
-        "pair": pairs,
-        "status": is_matched.astype(np.uint8) + (pairs == np.repeat(pivot_pairs, sizes)),
-        "score": np.where(is_matched, result["compact_code_scores"][codes], np.float16(0)),
-        "cell_reason": codes * ~is_matched,
-    }
+
+    def __init__(self, result: Arrays) -> None:
+        self._result = result
+        self._arrays = {name: array for name, array in result.items() if _is_by_cell(name)}
+        self._segments = SegmentReader(result) if "compact_levels" in result else None
+        if self._segments:
+            self._offsets = np.r_[0, np.cumsum(result["compact_metacell_sizes"], dtype=np.int64)]
+            pivots = result["pair_metacells"][: result["compact_pivot_count"][0]]
+            self._pivot_pairs = np.full(len(self._offsets) - 1, -2, np.int32)
+            self._pivot_pairs[pivots] = np.arange(len(pivots))
+
+    @property
+    def cell_count(self) -> int:
+        return len(self._result["compact_levels" if self._segments else "pair"])
+
+    def read_pairs(self, cells: slice) -> Array:
+        return self._segments.read_cells(cells)[0].view(np.int32) - 1 if self._segments else self._arrays["pair"][cells]
+
+    def read_cells(self, cells: slice) -> Arrays:
+        arrays = {name: array[cells] for name, array in self._arrays.items()}
+        if self._segments is None:
+            return arrays
+        pair_numbers, codes = self._segments.read_cells(cells)
+        pairs, is_matched = pair_numbers.view(np.int32) - 1, pair_numbers > 0
+        score_bits = self._result["compact_code_scores"].view(np.uint16).take(codes) * is_matched
+        return arrays | {
+            "pair": pairs,
+            "status": is_matched.view(np.uint8) + (pairs == self._pivot_pairs[repeat_in_range(self._offsets, cells)]),
+            "score": score_bits.view(np.float16),
+            "cell_reason": codes * ~is_matched,
+        }
+
+
+def expand_cells(result: Arrays) -> Arrays:
+    """Return `result` with all its arrays by cell in place of any `compact_` arrays."""
+    reader = CellReader(result)
+    others = {name: array for name, array in result.items() if not name.startswith("compact_")}
+    return others | reader.read_cells(slice(0, reader.cell_count))
 
 
 def decode_result(data: bytes) -> Arrays:
+    """A compact result stays compact."""
     arrays = decode_arrays(data)
-    if "compact_levels" in arrays:
-        return expand_cells(arrays)
     if "packed_pair" in arrays:
         packed = arrays.pop("packed_score")
         arrays["pair"] = arrays.pop("packed_pair").astype(np.int32) - 1
@@ -76,21 +108,18 @@ def decode_result(data: bytes) -> Arrays:
 
 def count_redactable_values(data: bytes) -> int:
     """Return the number of values in the encoded result `data` that `redact_cells` would change for all cells."""
+    reader, counts = CellReader(decode_result(data)), []
+    for arrays in map(reader.read_cells, list_ranges(reader.cell_count, _CELLS_PER_COUNT)):
+        counts.append(np.count_nonzero(arrays["pair"] >= 0))
+        counts += (np.count_nonzero(array) for name, array in arrays.items() if name.startswith(CELL_PREFIX))
+    return int(sum(counts))
+
+
+def redact_cells(data: bytes, is_erased: Array) -> bytes:
+    """Return the encoded result `data`, with the cells with `is_erased` unmatched and zero in every array by cell."""
     arrays = decode_result(data)
-    counts = (np.count_nonzero(array) for name, array in arrays.items() if name.startswith(CELL_PREFIX))
-    return int(np.count_nonzero(arrays["pair"] >= 0) + sum(counts))
-
-
-def redact_cells(data: bytes, cell_indices: Array) -> bytes:
-    """Return the encoded result `data`, with the cells at `cell_indices` unmatched and zero in every array by cell."""
-    arrays = decode_arrays(data)
     if "compact_levels" in arrays:
-        pair_numbers, codes = decode_segments(arrays)
-        pair_numbers[cell_indices] = codes[cell_indices] = 0
-        arrays |= encode_segments(pair_numbers, codes)
-    else:
-        arrays = decode_result(data)
-    for name, array in arrays.items():
-        if name in ("pair", "status", "score") or name.startswith(CELL_PREFIX):
-            array[cell_indices] = -1 if name == "pair" else 0
+        arrays |= erase_segment_cells(arrays, is_erased)
+    for name in filter(_is_by_cell, arrays):
+        arrays[name][is_erased] = -1 if name == "pair" else 0
     return encode_result(arrays)

@@ -1,17 +1,12 @@
-"""A site's result as an AnnData, or as an h5ad, CSV or Parquet file.
-
-A file is written in parts, so the imputed values are never all in memory.
-"""
+"""Writes a site's result as an h5ad, CSV or Parquet file, one block of rows at a time."""
 
 import os
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
-from itertools import groupby
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, NamedTuple
 
 import anndata
 import h5py
@@ -22,57 +17,28 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet
 
-from fedmatch.arrays import Array, Arrays
+from fedmatch.arrays import list_ranges
 from fedmatch.errors import InputError
-from fedmatch.releases.interfaces import Tile
+from fedmatch.numerics.embedding import DIMENSION_COUNT
+from fedmatch.results.table import (
+    EMBEDDING_TYPE,
+    NO_FEATURES,
+    Block,
+    ExportFields,
+    ReportProgress,
+    generate_imputed_columns,
+    list_imputed_names,
+    sort_fields,
+)
 from fedmatch.storage.hdf5 import write_hdf5_file
+from fedmatch.storage.limits import check_disk_space
 
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
-_NO_FEATURES = pd.DataFrame(index=pd.Index([], dtype=object))
 _WARNING = "inconclusive quality check"
-_NAMES_PER_WRITE = 2**16
+_NAMES_PER_WRITE = 2**14
 _VALUE_BYTES = np.dtype(np.float32).itemsize
-_MAX_BATCH_ROW_COUNT = 2**20
 _MAX_BATCH_BYTES = 2**26
 """Of the imputed values in the rows of a table that are written at once."""
-
-
-class ExportFields(Protocol):
-    """The fields of a run or of an atlas, in input order."""
-
-    prefix: str
-    """`match` or `atlas`. It is the key in `uns`, and starts the names of the columns."""
-    cell_names: pa.Array
-    columns: dict[str, Any]
-    coordinates: Array | None
-    description: dict[str, Any]
-    warning: str | None
-    imputed_names: list[str]
-
-    @property
-    def embedding(self) -> Array | None: ...
-
-    def generate_imputed_tiles(self) -> Iterator[Tile]: ...
-
-
-def _collect_matrices(result: ExportFields) -> Arrays:
-    coordinates = {} if result.coordinates is None else {"spatial": np.array(result.coordinates)}
-    return coordinates if result.embedding is None else {f"X_{result.prefix}": result.embedding, **coordinates}
-
-
-def build_anndata(result: ExportFields, loaded_names: pd.Index | None = None) -> anndata.AnnData:
-    """The object shares `loaded_names` if they equal its cell names, which take about 100 bytes each."""
-    cell_names = pd.Index(result.cell_names.to_numpy(zero_copy_only=False), dtype=object)
-    if loaded_names is not None and cell_names.equals(loaded_names):
-        cell_names = loaded_names
-    matrices: dict[str, Any] = _collect_matrices(result)
-    if result.imputed_names:
-        values = np.empty((len(cell_names), len(result.imputed_names)), np.float32, order="F")
-        for tile in result.generate_imputed_tiles():
-            values[tile.rows, tile.columns] = tile.values
-        matrices["match_imputed"] = pd.DataFrame(values, cell_names, result.imputed_names, copy=False)
-    columns = pd.DataFrame(result.columns, cell_names, copy=False)
-    return anndata.AnnData(obs=columns, var=_NO_FEATURES.copy(), obsm=matrices, uns={result.prefix: result.description})
 
 
 def _set_encoding(node: h5py.HLObject, encoding_type: str, version: str = "0.2.0") -> Any:
@@ -86,118 +52,164 @@ def _create_data_frame(parent: h5py.Group, name: str, column_names: Sequence[str
     return frame
 
 
-def _write_columns(result: ExportFields, file: h5py.File) -> None:
-    frame, cell_names = _create_data_frame(file, "obs", list(result.columns)), result.cell_names
-    index = _set_encoding(frame.create_dataset("_index", (len(cell_names),), h5py.string_dtype()), "string-array")
-    for start in range(0, len(cell_names), _NAMES_PER_WRITE):
-        rows = slice(start, start + _NAMES_PER_WRITE)
-        index[rows] = cell_names[rows].to_numpy(zero_copy_only=False)
-    for name, values in result.columns.items():
-        anndata.io.write_elem(frame, name, values)
+def _create_elements(fields: ExportFields, file: h5py.File) -> dict[str, h5py.Dataset]:
+    """Write all but the values of the cells, and return the dataset of each column."""
+    row_count, datasets = fields.cells.row_count, {}
+
+    def create_array(parent: h5py.Group, name: str, data_type: Any, *shape: int) -> Any:
+        return _set_encoding(parent.create_dataset(name, (row_count, *shape), data_type), "array")
+
+    frame = _create_data_frame(_set_encoding(file, "anndata", "0.1.0"), "obs", list(fields.columns))
+    _set_encoding(frame.create_dataset("_index", (row_count,), h5py.string_dtype()), "string-array")
+    for name, column in fields.columns.items():
+        if column.categories is None:
+            datasets[name] = create_array(frame, name, column.data_type)
+        else:
+            anndata.io.write_elem(frame, name, pd.Categorical([], dtype=column.categories))
+            del frame[name]["codes"]
+            datasets[name] = create_array(frame[name], "codes", column.data_type)
+    for name, element in {"var": NO_FEATURES, "uns": {fields.prefix: fields.description}, "obsm": {}}.items():
+        anndata.io.write_elem(file, name, element)
+    if fields.embed_cells:
+        create_array(file["obsm"], f"X_{fields.prefix}", np.float32, DIMENSION_COUNT)
+    if fields.cells.rows.has_coordinates:
+        create_array(file["obsm"], "spatial", np.float32, 2)
+    if names := list_imputed_names(fields):
+        imputed = _create_data_frame(file["obsm"], "match_imputed", names)
+        imputed["_index"] = frame["_index"]  # A hard link, so the names are stored once.
+        for name in names:
+            create_array(imputed, name, np.float32)
+    return datasets
 
 
-def _write_imputed_values(result: ExportFields, file: h5py.File) -> None:
-    frame = _create_data_frame(file["obsm"], "match_imputed", result.imputed_names)
-    frame["_index"] = file["obs/_index"]  # A hard link, so the names are stored once.
-    for name in result.imputed_names:
-        _set_encoding(frame.create_dataset(name, (len(result.cell_names),), np.float32), "array")
-    for columns, tiles in groupby(result.generate_imputed_tiles(), lambda tile: tile.columns):
-        datasets = [frame[name] for name in result.imputed_names[columns]]
-        for tile in tiles:
-            for dataset, values in zip(datasets, tile.values.T, strict=True):
-                dataset[tile.rows] = values
-
-
-def _write_h5ad(result: ExportFields, path: Path) -> None:
-    # Before HDF5 1.8, the attribute that lists a data frame's columns could hold only 4,000 names.
-    write_hdf5_file(path, partial(_write_elements, result), libver=("v108", "v108"))
-
-
-def _write_elements(result: ExportFields, file: h5py.File) -> None:
+def _write_elements(fields: ExportFields, blocks: Iterator[Block], file: h5py.File) -> None:
     """Write the elements directly: an AnnData would hold millions of names as Python strings, and hash them."""
-    with ThreadPoolExecutor(1) as executor:
-        matrices = executor.submit(_collect_matrices, result)
-        _write_columns(result, _set_encoding(file, "anndata", "0.1.0"))
-        anndata.io.write_elem(file, "var", _NO_FEATURES)
-        anndata.io.write_elem(file, "uns", {result.prefix: result.description})
-        anndata.io.write_elem(file, "obsm", matrices.result())
-        if result.imputed_names:
-            _write_imputed_values(result, file)
+    datasets, rows, index = _create_elements(fields, file), fields.cells.rows, file["obs/_index"]
+    for block in blocks:
+        cell_names = rows.read_names(block.rows).cast(pa.binary())
+        for part in list_ranges(len(cell_names), _NAMES_PER_WRITE):
+            targets = slice(block.rows.start + part.start, block.rows.start + part.stop)
+            index[targets] = cell_names[part].to_numpy(zero_copy_only=False)
+        for name, dataset in datasets.items():
+            dataset[block.rows] = block.columns[name]
+        if block.embedding is not None:
+            file[f"obsm/X_{fields.prefix}"][block.rows] = block.embedding
+        if rows.has_coordinates:
+            file["obsm/spatial"][block.rows] = rows.read_coordinates(block.rows)
+        for name, values in zip(list_imputed_names(fields), generate_imputed_columns(fields, block), strict=True):
+            file["obsm/match_imputed"][name][block.rows] = values
 
 
-def _generate_tables(result: ExportFields, temporary_directory: Path) -> Iterator[pa.Table]:
-    """Yield the table in batches of rows. The imputed values are computed by column, so they pass through a file."""
-    columns = dict(result.columns)
-    if result.warning:  # CSV has no metadata, and data frame libraries drop that of Parquet.
-        codes = np.zeros(len(result.cell_names), np.int8)
-        columns[f"{result.prefix}_warning"] = pd.Categorical.from_codes(codes, [_WARNING])
-    if result.coordinates is not None:
-        columns["x"], columns["y"] = result.coordinates.T
+def _write_h5ad(fields: ExportFields, blocks: Iterator[Block], path: Path) -> None:
+    # Before HDF5 1.8, the attribute that lists a data frame's columns could hold only 4,000 names.
+    write_hdf5_file(path, partial(_write_elements, fields, blocks), libver=("v108", "v108"))
+
+
+def _create_table(fields: ExportFields, block: Block) -> pa.Table:
+    rows = fields.cells.rows
+    columns = {name: fields.columns[name].convert_values(values) for name, values in block.columns.items()}
+    if fields.warning:  # CSV has no metadata, and data frame libraries drop that of Parquet.
+        codes = np.zeros(block.rows.stop - block.rows.start, np.int8)
+        columns[f"{fields.prefix}_warning"] = pd.Categorical.from_codes(codes, [_WARNING])
+    if rows.has_coordinates:
+        columns["x"], columns["y"] = rows.read_coordinates(block.rows).T
     arrays = {name: pa.array(values, from_pandas=True) for name, values in columns.items()}
-    table, row_count = pa.table({"cell": result.cell_names, **arrays}), len(result.cell_names)
-    names = [*table.column_names, *(f"imputed_{name}" for name in result.imputed_names)]
-    batch_size = min(_MAX_BATCH_BYTES // (_VALUE_BYTES * len(names)), _MAX_BATCH_ROW_COUNT)
-    with tempfile.TemporaryFile(dir=temporary_directory) as file:  # It has no name, so a kill leaves nothing.
-        for tile in result.generate_imputed_tiles():
-            for column, values in enumerate(tile.values.T, tile.columns.start):
-                file.seek(_VALUE_BYTES * (column * row_count + tile.rows.start))
-                file.write(values.tobytes())
+    return pa.table({"cell": rows.read_names(block.rows), **arrays})
+
+
+def _generate_batches(fields: ExportFields, block: Block, directory: Path) -> Iterator[tuple[slice, pa.Table]]:
+    """Yield the table of `block` in parts. The imputed values are computed by column, so they pass through a file."""
+    table, imputed_names = _create_table(fields, block), list_imputed_names(fields)
+    names = [*table.column_names, *(f"imputed_{name}" for name in imputed_names)]
+    with tempfile.TemporaryFile(dir=directory) as file:
+        for values in generate_imputed_columns(fields, block):
+            file.write(values.tobytes())
         file.flush()
-        for start in range(0, max(row_count, 1), batch_size):
-            batch = table.slice(start, batch_size)
-            offsets = (_VALUE_BYTES * (column * row_count + start) for column in range(len(result.imputed_names)))
+        for rows in list_ranges(len(table), _MAX_BATCH_BYTES // (_VALUE_BYTES * len(names))) or [slice(0, 0)]:
+            batch = table[rows]
+            offsets = (_VALUE_BYTES * (column * len(table) + rows.start) for column in range(len(imputed_names)))
             buffers = (os.pread(file.fileno(), _VALUE_BYTES * len(batch), offset) for offset in offsets)
             imputed = (pa.array(np.frombuffer(buffer, np.float32), from_pandas=True) for buffer in buffers)
-            yield pa.table([*batch.columns, *imputed], names)
+            yield rows, pa.table([*batch.columns, *imputed], names)
 
 
-def _write_csv(result: ExportFields, path: Path) -> None:
+def _escape_formulas(texts: pa.Array) -> pa.Array:
     """Text that a spreadsheet would evaluate as a formula gets a leading apostrophe."""
+    if pa.types.is_dictionary(texts.type):
+        return _escape_formulas(texts.dictionary).take(texts.indices)
+    return pc.replace_substring_regex(texts.cast(pa.string()), _FORMULA_PATTERN, r"'\1")
+
+
+def _write_csv(fields: ExportFields, blocks: Iterator[Block], path: Path) -> None:
     with path.open("wb") as file:
-        for table in _generate_tables(result, path.parent):
+        for _, table in (batch for block in blocks for batch in _generate_batches(fields, block, path.parent)):
             for index, field in enumerate(table.schema):
                 if field.name == "cell" or pa.types.is_dictionary(field.type):
-                    texts = pc.replace_substring_regex(table[index].cast(pa.string()), _FORMULA_PATTERN, r"'\1")
-                    table = table.set_column(index, field.name, texts)
+                    table = table.set_column(index, field.name, _escape_formulas(table[index].combine_chunks()))
             pyarrow.csv.write_csv(table, file, pyarrow.csv.WriteOptions(include_header=file.tell() == 0))
 
 
-def _write_parquet(result: ExportFields, path: Path) -> None:
-    prefix, embedding = result.prefix, result.embedding
-    vectors = None if embedding is None else pa.FixedSizeListArray.from_arrays(embedding.ravel(), embedding.shape[1])
+def _write_parquet(fields: ExportFields, blocks: Iterator[Block], path: Path) -> None:
     metadata = {
-        f"{prefix}_{key}": value.to_json(orient="index") if isinstance(value, pd.DataFrame) else str(value)
-        for key, value in result.description.items()
+        f"{fields.prefix}_{key}": value.to_json(orient="index") if isinstance(value, pd.DataFrame) else str(value)
+        for key, value in fields.description.items()
         if key != "pair_metacells"
     }
-    writer, start = None, 0
+    writer = None
     with ExitStack() as stack:
-        for table in _generate_tables(result, path.parent):
-            if vectors is not None:
-                table = table.append_column(f"X_{prefix}", vectors.slice(start, len(table)))
-            table = table.replace_schema_metadata(metadata)
-            if writer is None:
-                categoricals = [field.name for field in table.schema if pa.types.is_dictionary(field.type)]
-                options = {"use_dictionary": categoricals, "write_statistics": False}
-                writer = stack.enter_context(pyarrow.parquet.ParquetWriter(path, table.schema, **options))
-            writer.write_table(table)
-            start += len(table)
+        for block in blocks:
+            for rows, table in _generate_batches(fields, block, path.parent):
+                if block.embedding is not None:
+                    vectors = pa.FixedSizeListArray.from_arrays(block.embedding[rows].ravel(), DIMENSION_COUNT)
+                    table = table.append_column(f"X_{fields.prefix}", vectors)
+                table = table.replace_schema_metadata(metadata)
+                if writer is None:
+                    categoricals = [field.name for field in table.schema if pa.types.is_dictionary(field.type)]
+                    options = {"use_dictionary": categoricals, "write_statistics": False}
+                    writer = stack.enter_context(pyarrow.parquet.ParquetWriter(path, table.schema, **options))
+                writer.write_table(table)
 
 
-_WRITERS: dict[str, Callable[[ExportFields, Path], None]] = {
-    ".h5ad": _write_h5ad,
-    ".csv": _write_csv,
-    ".parquet": _write_parquet,
+class _Format(NamedTuple):
+    write_file: Callable[[ExportFields, Iterator[Block], Path], None]
+    has_embedding: bool
+    name_bytes: int
+    """For each cell, besides the text of its name."""
+    value_bytes: int
+    """Typical of a column."""
+
+
+_FORMATS = {
+    ".h5ad": _Format(_write_h5ad, True, 35, 3),
+    ".csv": _Format(_write_csv, False, 3, 9),
+    ".parquet": _Format(_write_parquet, True, 4, 2),
 }
 
 
 def check_output_path(output_path: Path) -> None:
-    if output_path.suffix.lower() not in _WRITERS:
-        raise InputError(f"the output {output_path} must end in one of {', '.join(_WRITERS)}")
+    if output_path.suffix.lower() not in _FORMATS:
+        raise InputError(f"the output {output_path} must end in one of {', '.join(_FORMATS)}")
     if output_path.is_dir() or not output_path.parent.is_dir():
         raise InputError(f"the output {output_path} must be a file in an existing directory")
 
 
-def write_result(result: ExportFields, path: Path, suffix: str) -> None:
-    """Write to `path` in the format of `suffix`."""
-    _WRITERS[suffix.lower()](result, path)
+def _estimate_size(fields: ExportFields, output_format: _Format, has_embedding: bool) -> int:
+    """The temporary file shrinks while the output grows, so the larger of the two counts."""
+    rows, embedding_bytes = fields.cells.rows, EMBEDDING_TYPE.itemsize * (has_embedding and bool(fields.embed_cells))
+    row_bytes = output_format.name_bytes + output_format.value_bytes * len(fields.columns)
+    row_bytes += max(output_format.value_bytes, _VALUE_BYTES) * (len(list_imputed_names(fields)) + 2)
+    output_bytes = rows.name_bytes + rows.count * (row_bytes + embedding_bytes * output_format.has_embedding)
+    return max(output_bytes, rows.count * (embedding_bytes + _VALUE_BYTES * len(fields.columns)))
+
+
+def write_result(
+    fields: ExportFields, path: Path, suffix: str, report_progress: ReportProgress = lambda stage, fraction: None
+) -> None:
+    """Write to `path` in the format of `suffix`. An export of a single block reports no progress."""
+    output_format, rows = _FORMATS[suffix.lower()], fields.cells.rows
+    has_embedding = output_format.has_embedding or bool(fields.imputers)
+    subject = f"the export of {rows.count:,} cells"
+    check_disk_space({path.parent: _estimate_size(fields, output_format, has_embedding)}, subject)
+    report_progress = report_progress if len(rows.blocks) > 1 else lambda stage, fraction: None
+    with sort_fields(fields, path.parent, has_embedding, report_progress) as blocks:
+        output_format.write_file(fields, blocks, path)

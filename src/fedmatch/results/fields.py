@@ -1,8 +1,8 @@
 """The exported fields of a stored result and of the releases that the site has received. They stay at the site."""
 
-from collections.abc import Container, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from functools import cached_property
+from collections.abc import Callable, Container, Sequence
+from functools import partial
+from operator import attrgetter
 from typing import Any
 
 import msgspec
@@ -10,31 +10,35 @@ import numpy as np
 import pandas as pd
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.composition import count_lineages, describe_local_cells, get_cell_lineages
-from fedmatch.datasets.sources.row_numbers import are_row_numbers
+from fedmatch.datasets.composition import describe_local_cells, list_lineage_counts
 from fedmatch.errors import InputError
-from fedmatch.lineages.names import CALL_NAMES
+from fedmatch.lineages.names import CALL_NAMES, UNKNOWN_INDEX
 from fedmatch.lineages.overlap import read_overlap
 from fedmatch.lineages.reasons import FILTERED, MATCHED, REASON_NAMES
 from fedmatch.lineages.unmatched import describe_unmatched_populations
 from fedmatch.releases.gene_quality import UNASSESSED, GeneQuality, describe_unusable_genes
-from fedmatch.releases.interfaces import LabelField, ReceivedRelease, Tile
+from fedmatch.releases.interfaces import LabelField, ReceivedRelease
 from fedmatch.releases.kinds import apply_releases
-from fedmatch.results.annotate import POSITIONAL_NAMES_KEY
+from fedmatch.results.cells import Cells, ResultCells
 from fedmatch.results.encoding import CELL_PREFIX, METACELL_PREFIX
-from fedmatch.results.receiver import MAX_THREAD_COUNT, create_receiver_cells
+from fedmatch.results.lookup import POSITIONAL_NAMES_KEY
 from fedmatch.results.stored import STATUS_NAMES, StoredResult
-from fedmatch.system import count_cores
+from fedmatch.results.table import PAIR_COLUMN, Column
+from fedmatch.storage.limits import check_memory
 
 SITE_WARNING_KEYS = "filter_warning", "gene_warning"
 """The warnings in `uns["match"]` that the run's record does not hold."""
 _MAX_UNMATCHED_SHARE = 0.25
 """Of the cells that a filter selects. A larger share causes a warning."""
+_BASE_BYTES, _CELL_BYTES = 600 * 10**6, 12
+"""The memory of an export."""
 
 
-def _describe_unmatched_selection(side: str, reasons: Array) -> str | None:
-    selected_count = np.count_nonzero(reasons != FILTERED)
-    unmatched_count = selected_count - np.count_nonzero(reasons == MATCHED)
+def _describe_unmatched_selection(side: str, cells: ResultCells) -> str | None:
+    reasons = (chunk.arrays["cell_reason"] for chunk in cells.iterate_chunks())
+    counts = np.sum([np.bincount(codes, minlength=len(REASON_NAMES)) for codes in reasons], axis=0)
+    selected_count = counts.sum() - counts[FILTERED]
+    unmatched_count = selected_count - counts[MATCHED]
     if unmatched_count <= _MAX_UNMATCHED_SHARE * selected_count:
         return None
     return (
@@ -51,8 +55,16 @@ def _choose_field_name(column: str, taken_names: Container[str]) -> str:
     return name
 
 
+def _read_cell_values(name: str, cells: Cells) -> Array:
+    return cells.arrays[name]
+
+
+def _read_metacell_values(values: Array, cells: Cells) -> Array:
+    return values.take(cells.metacells)
+
+
 class ResultFields:
-    """The fields of docs/results.md, in input order. The expensive ones are computed on first use."""
+    """The fields of docs/results.md. Their values are computed for one chunk of cells at a time."""
 
     prefix = "match"
 
@@ -65,25 +77,17 @@ class ResultFields:
     ) -> None:
         """`releases` are ordered newest first. Names that equal their row numbers need no `has_positional_names`."""
         self._result = result
-        record, dataset, cells = result.record, result.dataset, result.arrays
-        indices = np.empty(dataset.cell_count, np.intp)
-        indices[dataset.cell_order] = np.arange(dataset.cell_count)
-        indices = result.drop_withdrawn_rows(indices)
-        receiver = create_receiver_cells(result, indices, lambda: self.embedding)
-        self.cell_names = dataset.read_cell_names()
-        if len(result.withdrawn_rows):
-            self.cell_names = self.cell_names.take(dataset.cell_order[indices])
-        coordinates = dataset.read_coordinates()
-        self.coordinates = None if coordinates is None else result.drop_withdrawn_rows(coordinates)
-        self.columns: dict[str, Any] = {
-            "match_pair": receiver.pairs,
-            "match_status": pd.Categorical.from_codes(cells["status"][indices], STATUS_NAMES),
-            "match_score": receiver.scores,
-            "match_metacell": receiver.metacells,
+        record, dataset = result.record, result.dataset
+        check_memory(_BASE_BYTES + _CELL_BYTES * dataset.cell_count, f"a result of {dataset.cell_count:,} cells")
+        self.cells = ResultCells(result)
+        self.embed_cells: Callable[[Cells], Array] | None = attrgetter("embedding")
+        self.columns = {
+            PAIR_COLUMN: Column(np.dtype(np.int32), attrgetter("pairs")),
+            "match_status": Column.create_categorical(STATUS_NAMES, partial(_read_cell_values, "status")),
+            "match_score": Column(np.dtype(np.float32), attrgetter("scores")),
+            "match_metacell": Column(np.dtype(np.int32), attrgetter("metacells")),
         }
-        for prefix, rows in ((CELL_PREFIX, indices), (METACELL_PREFIX, self.columns["match_metacell"])):
-            names = sorted(name for name in cells if name.startswith(prefix))
-            self.columns |= {f"match_{name.removeprefix(prefix)}": cells[name][rows] for name in names}
+        self._add_further_arrays()
         self.description: dict[str, Any] = {
             "run_id": record.run_id,
             "round": len(record.commits) - 1,
@@ -92,9 +96,7 @@ class ResultFields:
             "spec": msgspec.json.encode(msgspec.msgpack.decode(record.signed_request.body)["spec"]).decode(),
             "pair_metacells": result.get_pair_metacells(),
         }
-        if has_positional_names or are_row_numbers(
-            self.cell_names, dataset.cell_order[indices] if len(result.withdrawn_rows) else None
-        ):
+        if has_positional_names or self.cells.rows.are_names_row_numbers():
             self.description[POSITIONAL_NAMES_KEY] = True
         self.warning = record.warning
         if self.warning:
@@ -102,32 +104,52 @@ class ResultFields:
         if record.notice_text:
             self.description["notice"] = record.notice_text
         if dataset.lineages is not None:
-            self._add_lineages(indices)
-        self._released = apply_releases(releases, receiver)
-        self.imputed_names = self._released.imputed_names
+            self._add_lineages()
+        self._released = apply_releases(releases, self.cells)
+        self.imputers = self._released.imputers
         self._add_labels(label_column)
         self._add_gene_qualities()
 
     def get_labels(self, column: str) -> LabelField | None:
         return self._released.labels.get(column)
 
-    def _add_lineages(self, indices: Array) -> None:
-        """`indices` has the index in stored order of each exported cell."""
-        dataset = self._result.dataset
-        lineages, is_local = get_cell_lineages(dataset)[indices], indices >= dataset.shared_cell_count
-        if "match_reason" in self.columns:
-            reasons, cell_filter = (
-                self.columns["match_reason"],
-                self._result.record.request.spec.get_filter(dataset.side),
-            )
-            if cell_filter and (warning := _describe_unmatched_selection(dataset.side, reasons)):
-                self.description["filter_warning"] = warning
-            self.columns["match_reason"] = pd.Categorical.from_codes(reasons, REASON_NAMES)
-        self.columns["match_lineage"] = pd.Categorical.from_codes(lineages, CALL_NAMES).remove_unused_categories()
-        self.columns["match_local"] = is_local
-        if local_cells := describe_local_cells(count_lineages(lineages, is_local)):
+    def _add_further_arrays(self) -> None:
+        for name, values in sorted(self.cells.reader.read_cells(slice(0, 1)).items()):
+            if name.startswith(CELL_PREFIX):
+                column = Column(values.dtype, partial(_read_cell_values, name))
+                self.columns[f"match_{name.removeprefix(CELL_PREFIX)}"] = column
+        for name, values in sorted(self._result.arrays.items()):
+            if name.startswith(METACELL_PREFIX):
+                column = Column(values.dtype, partial(_read_metacell_values, values))
+                self.columns[f"match_{name.removeprefix(METACELL_PREFIX)}"] = column
+
+    def _add_lineage_columns(self) -> None:
+        dataset, metacell_lineages = self._result.dataset, self._result.dataset.metacell_lineages
+        assert metacell_lineages is not None
+        nonempty_count, shared_count = dataset.cell_count - dataset.empty_cell_count, dataset.shared_cell_count
+
+        def read_lineages(cells: Cells) -> Array:
+            lineages = metacell_lineages.take(cells.metacells)
+            lineages[np.searchsorted(cells.indices, nonempty_count) :] = UNKNOWN_INDEX
+            return lineages
+
+        totals, local_counts = np.zeros((2, len(CALL_NAMES)), np.int64)
+        for cells in self.cells.iterate_chunks():
+            totals += np.bincount(lineages := read_lineages(cells), minlength=len(totals))
+            local_counts += np.bincount(lineages[np.searchsorted(cells.indices, shared_count) :], minlength=len(totals))
+        codes, names = np.cumsum(totals > 0) - 1, pd.Index(CALL_NAMES)[totals > 0]
+        self.columns["match_lineage"] = Column.create_categorical(names, lambda cells: codes.take(read_lineages(cells)))
+        self.columns["match_local"] = Column(np.dtype(bool), lambda cells: cells.indices >= shared_count)
+        if local_cells := describe_local_cells(list_lineage_counts(totals, local_counts)):
             self.description["local_cells"] = local_cells
-        record = self._result.record
+
+    def _add_lineages(self) -> None:
+        record, side = self._result.record, self._result.dataset.side
+        if reasons := self.columns.get("match_reason"):
+            if record.request.spec.get_filter(side) and (warning := _describe_unmatched_selection(side, self.cells)):
+                self.description["filter_warning"] = warning
+            self.columns["match_reason"] = Column.create_categorical(REASON_NAMES, reasons.read_values)
+        self._add_lineage_columns()
         overlap = read_overlap(record.commits[0].report.metrics)
         if overlap and (exclusions := overlap.describe_exclusions(record.request.spec)):
             self.description["unmatched_lineages"] = "; ".join(exclusions)
@@ -143,7 +165,11 @@ class ResultFields:
             return
         default_column = self.description["label_column"] = label_column or next(iter(labels))
         fields = {
-            column: (pd.Categorical.from_codes(item.codes, item.names), item.scores) for column, item in labels.items()
+            column: (
+                Column.create_categorical(item.names, item.read_codes),
+                Column(np.dtype(np.float32), item.compute_scores),
+            )
+            for column, item in labels.items()
         }
         self.columns["match_label"], self.columns["match_label_score"] = fields[default_column]
         for column in sorted(labels):
@@ -154,18 +180,9 @@ class ResultFields:
     def _add_gene_qualities(self) -> None:
         """An export with only the genes of earlier versions stays as it was."""
         qualities = self._released.gene_qualities
-        if any(quality.status != UNASSESSED for quality in qualities):
+        if any(quality.status != UNASSESSED for quality in qualities.values()):
             self.description["imputed_genes"] = pd.DataFrame(
-                qualities, pd.Index(self.imputed_names, object), GeneQuality._fields
+                list(qualities.values()), pd.Index(list(qualities), object), GeneQuality._fields
             )
-            if warning := describe_unusable_genes(dict(zip(self.imputed_names, qualities, strict=True))):
+            if warning := describe_unusable_genes(qualities):
                 self.description["gene_warning"] = warning
-
-    @cached_property
-    def embedding(self) -> Array:
-        with ThreadPoolExecutor(min(count_cores(), MAX_THREAD_COUNT)) as executor:
-            return self._result.drop_withdrawn_rows(self._result.embed_cells(executor))
-
-    def generate_imputed_tiles(self) -> Iterator[Tile]:
-        """Yield tiles that cover the matrix of cells by `imputed_names` once, each of a few megabytes."""
-        return self._released.generate_imputed_tiles()

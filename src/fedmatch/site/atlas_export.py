@@ -1,19 +1,19 @@
 """Computes a site's consensus and embedding of an atlas. That needs all its labels and its alignment."""
 
 import re
-from collections.abc import Iterator
+import tempfile
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 import anndata
 import msgspec
-import pandas as pd
 
 from fedmatch.arrays import Array
 from fedmatch.atlas.agreement import PartnerLabels, compare_partners
-from fedmatch.atlas.consensus import VoteCounter
 from fedmatch.atlas.label_map import map_labels
+from fedmatch.atlas.vote_file import VoteFile
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.pki.identity import NAME_PATTERN
 from fedmatch.pki.signatures import read_identity
@@ -21,16 +21,16 @@ from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, describe_dataset, des
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.protocol.spec import PARTNER_SIDES
 from fedmatch.protocol.text import escape_text
-from fedmatch.releases.interfaces import Tile
-from fedmatch.results.annotate import POSITIONAL_NAMES_KEY
-from fedmatch.results.export import build_anndata
+from fedmatch.releases.interfaces import Imputer
+from fedmatch.results.cells import Cells, ResultCells
+from fedmatch.results.lookup import POSITIONAL_NAMES_KEY
+from fedmatch.results.table import ReportProgress, build_anndata
 from fedmatch.site.atlas_embedding import read_alignment, read_embedding
 from fedmatch.site.export import export_fields, open_fields
 from fedmatch.site.storage.atlases import list_atlas_parts
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
 from fedmatch.site.storage.records import read_site_record
-from fedmatch.site.storage.results import load_stored_result
 
 
 def _find_part(layout: SiteLayout, name: str, version: int | None) -> AtlasRecord:
@@ -80,11 +80,13 @@ def _check_run_is_complete(layout: SiteLayout, atlas: AtlasRecord, site: str, ru
 
 
 class AtlasFields:
-    """The fields of docs/atlas.md, in input order. It opens one run at a time."""
+    """The fields of docs/atlas.md. It opens one run at a time, and keeps the partners' labels in `file`."""
 
     prefix = "atlas"
 
-    def __init__(self, directory: Path, atlas: AtlasRecord, dataset: str | None, offline: bool = False) -> None:
+    def __init__(
+        self, directory: Path, atlas: AtlasRecord, dataset: str | None, offline: bool, file: IO[bytes]
+    ) -> None:
         layout, site, header = load_readable_layout(directory), read_identity(directory).name, atlas.header
         runs = atlas.group_dataset_runs(site)[dataset := _select_dataset(atlas, site, dataset)]
         if not (header.settings.has_embedding or any(run.find_incoming_release(site) for run in runs)):
@@ -92,49 +94,37 @@ class AtlasFields:
         for run in runs:
             _check_run_is_complete(layout, atlas, site, run)
         alignment = read_alignment(layout, atlas, dataset) if header.settings.has_embedding else None
-        self.imputed_names: list[str] = []
-        self._offline = offline
-        self._votes: VoteCounter | None = None
+        self.imputers: list[Imputer] = []
+        self._offline, self._votes = offline, VoteFile(file)
         self._versions: dict[str, str] = {}
         self._samples: dict[str, PartnerLabels] = {}
         self._omitted_labels: dict[str, list[str]] = {}
         self._messages: dict[str, list[str]] = {"warning": [], "notice": []}
         for run in runs:
             self._add_run(directory, atlas, site, run)
-        assert self._votes is not None
-        consensus = self._votes.compute_consensus()
-        labels = pd.Categorical.from_codes(consensus.codes, pd.Index(consensus.names, object))
-        self.columns: dict[str, Any] = {"atlas_label": labels, "atlas_label_score": consensus.scores}
+        self.columns = self._votes.compute_columns(self.cells)
         if "supersede" in atlas.actions:
             self._messages["notice"].append(f"researcher {header.researcher} has replaced this version of the atlas")
         self.description = self._describe_atlas(atlas)
-        self.embedding: Array | None = None
+        self.embed_cells: Callable[[Cells], Array] | None = None
         if alignment is not None:
-            self._add_embedding(layout, atlas, dataset, runs[0])
+            with explain_dataset_loss(layout, self.digest):
+                embed_indices = read_embedding(layout, atlas, dataset).create_cell_embedder()
+            self.embed_cells = lambda cells: embed_indices(cells.indices)
             self.description["axis_shift"] = float(alignment["axis_shift"][0])
         self.warning: str | None = self.description.get("warning")
-
-    def _check_cell_count(self, count: int) -> None:
-        if count != len(self.cell_names):
-            raise UnavailableError("a donor was withdrawn during the export; repeat it")
-
-    def _add_embedding(self, layout: SiteLayout, atlas: AtlasRecord, dataset: str, run: AtlasRun) -> None:
-        result = load_stored_result(layout.directory, run.run_id)
-        with explain_dataset_loss(layout, result.dataset.digest):
-            positions = read_embedding(layout, atlas, dataset).embed_cells(result.dataset.cell_order)
-        self.embedding = result.drop_withdrawn_rows(positions)
-        self._check_cell_count(len(self.embedding))
 
     def _add_run(self, directory: Path, atlas: AtlasRecord, site: str, run: AtlasRun) -> None:
         settings, request = atlas.header.settings, run.request
         partner, partner_side = request.get_partner(site), PARTNER_SIDES[request.get_side(site)]
         partner_dataset = describe_dataset(request, partner_side)
         with open_fields(directory, run.run_id, accept_lost_releases=True, offline=self._offline) as fields:
-            if self._votes is None:
-                self._votes = VoteCounter(len(fields.cell_names))
-                self.cell_names, self.coordinates = fields.cell_names, fields.coordinates
+            if not self._versions:
+                self.cells: ResultCells = fields.cells
+                self.digest = request.spec.get_dataset(request.get_side(site))
                 self._has_positional_names = POSITIONAL_NAMES_KEY in fields.description
-            self._check_cell_count(len(fields.cell_names))
+            if fields.cells.row_count != self.cells.row_count:
+                raise UnavailableError("a donor was withdrawn during the export; repeat it")
             self._versions[partner_dataset] = fields.description["version"]
             for key, messages in self._messages.items():
                 messages += [f"with {partner_dataset}: {text}" for text in [fields.description.get(key)] if text]
@@ -146,8 +136,7 @@ class AtlasFields:
                     "requests those of an atlas's newest version again when it starts"
                 )
             names, self._omitted_labels[partner_dataset] = map_labels(settings.label_map, partner, labels.names)
-            self._votes.add_partner(*(votes := PartnerLabels(names, labels.codes, labels.scores)))
-            self._samples[partner_dataset] = votes.sample_cells()
+            self._samples[partner_dataset] = self._votes.add_partner(names, labels, fields.cells)
 
     def _describe_atlas(self, atlas: AtlasRecord) -> dict[str, Any]:
         """It has no run id and no time, so that equal inputs give equal files. Tables are JSON, as `spec` is."""
@@ -174,22 +163,28 @@ class AtlasFields:
         ]
         return description | {key: escape_text("; ".join(texts)) for key, texts in self._messages.items() if texts}
 
-    def generate_imputed_tiles(self) -> Iterator[Tile]:
-        return iter(())
-
 
 @contextmanager
-def _open_atlas(
-    directory: Path, name: str, version: int | None, dataset: str | None, offline: bool
+def open_atlas(
+    directory: Path,
+    name: str,
+    version: int | None,
+    dataset: str | None,
+    offline: bool,
+    temporary_directory: Path | None = None,
 ) -> Iterator[AtlasFields]:
-    yield AtlasFields(directory, _find_part(load_readable_layout(directory), name, version), dataset, offline)
+    layout = load_readable_layout(directory)
+    with tempfile.TemporaryFile(dir=temporary_directory) as file:  # It has no name, so a kill leaves nothing.
+        fields = AtlasFields(directory, _find_part(layout, name, version), dataset, offline, file)
+    with explain_dataset_loss(layout, fields.digest):
+        yield fields
 
 
 def load_atlas(
     directory: Path, name: str, version: int | None = None, dataset: str | None = None, *, offline: bool = False
 ) -> anndata.AnnData:
     """Return the consensus of the site in `directory`. `name` may start with RESEARCHER/."""
-    with _open_atlas(directory, name, version, dataset, offline) as fields:
+    with open_atlas(directory, name, version, dataset, offline) as fields:
         return build_anndata(fields)
 
 
@@ -202,6 +197,8 @@ def export_atlas(
     *,
     offline: bool = False,
     force: bool = False,
+    report_progress: ReportProgress = lambda stage, fraction: None,
 ) -> list[str]:
     """Write the result of `load_atlas` as `export_result` does, and return its warnings."""
-    return export_fields(directory, _open_atlas(directory, name, version, dataset, offline), output_path, force)
+    opener = open_atlas(directory, name, version, dataset, offline, output_path.parent)
+    return export_fields(directory, opener, output_path, force, report_progress)

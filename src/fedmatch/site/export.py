@@ -8,9 +8,10 @@ import anndata
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.spec import PARTNER_SIDES
-from fedmatch.results.annotate import POSITIONAL_NAMES_KEY
-from fedmatch.results.export import ExportFields, build_anndata, check_output_path, write_result
+from fedmatch.results.export import check_output_path, write_result
 from fedmatch.results.fields import SITE_WARNING_KEYS, ResultFields
+from fedmatch.results.lookup import POSITIONAL_NAMES_KEY
+from fedmatch.results.table import ExportFields, ReportProgress, build_anndata
 from fedmatch.site.governance.staleness import check_result_is_current
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
@@ -112,15 +113,19 @@ def export_result(
     accept_lost_releases: bool = False,
     offline: bool = False,
     force: bool = False,
+    report_progress: ReportProgress = lambda stage, fraction: None,
 ) -> list[str]:
     """Write the result of `load_result` in the format of the suffix of `output_path`. Return its warnings."""
-    return export_fields(
-        directory, open_fields(directory, run_id, label_column, accept_lost_releases, offline), output_path, force
-    )
+    opener = open_fields(directory, run_id, label_column, accept_lost_releases, offline)
+    return export_fields(directory, opener, output_path, force, report_progress)
 
 
 def export_fields(
-    directory: Path, opener: AbstractContextManager[ExportFields], output_path: Path, force: bool
+    directory: Path,
+    opener: AbstractContextManager[ExportFields],
+    output_path: Path,
+    force: bool,
+    report_progress: ReportProgress,
 ) -> list[str]:
     """Write the fields that `opener` yields, and return their warnings.
 
@@ -135,7 +140,7 @@ def export_fields(
         opener as fields,
         replace_output_file(layout, output_path) as temporary_path,
     ):
-        write_result(fields, temporary_path, output_path.suffix)
+        write_result(fields, temporary_path, output_path.suffix, report_progress)
         _mark_export(layout, temporary_path)
     name_warning = _POSITIONAL_NAMES_WARNING if POSITIONAL_NAMES_KEY in fields.description else None
     return list(filter(None, (*map(fields.description.get, WARNING_KEYS), name_warning, layout.disk_error)))

@@ -15,7 +15,7 @@ def test_redacted_copy_of_a_result_replaces_the_outdated_one(tmp_path, outdated_
     storage.write_result(run_id, version, encode_result(arrays))
     paths = storage.result_store.get_paths(run_id)
     original = paths[outdated_index].read_bytes()
-    storage.redact_result(run_id, np.array([1]))
+    storage.redact_result(run_id, np.arange(3) == 1)
     expected = paths[0].read_bytes()
     paths[outdated_index].write_bytes(original)
     assert storage.read_result(run_id, version)["pair"].tolist() == [0, -1, 2]

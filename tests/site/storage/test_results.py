@@ -142,7 +142,7 @@ def test_redaction_reaches_both_copies_of_an_unmigrated_result(archive, director
     expected = storage.read_result(run_id, version)
     assert (expected["pair"][:50] >= 0).any()
     expected["pair"][:50], expected["status"][:50], expected["score"][:50] = -1, 0, 0
-    storage.redact_result(run_id, np.arange(50))
+    storage.redact_result(run_id, np.arange(len(expected["pair"])) < 50)
     assert len({path.read_bytes() for path in directory.glob(f"*/results/{run_id}")}) == 1
     (directory / "data" / "results" / run_id).unlink()
     assert encode_arrays(storage.read_result(run_id, version)) == encode_arrays(expected)

@@ -1,16 +1,14 @@
 """A site's part of the alignment. Sites store its parameters, so the arithmetic of `Embedding` is part of a format."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol
 
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.atlas.alignment.schema import NO_POPULATION, PIVOT_COUNT, shift_directions
-from fedmatch.numerics.embedding import DIMENSION_COUNT, Components, embed_cells
+from fedmatch.numerics.embedding import DIMENSION_COUNT, CellEmbedder, Components
 from fedmatch.numerics.vectors import average_columns, average_groups, normalize_rows, transform_rows
-
-_ROWS_PER_CHUNK = 1 << 16
 
 
 class Populations(Components, Protocol):
@@ -85,15 +83,20 @@ class Embedding:
     def embed_populations(self) -> Array:
         return self.embed_components(average_populations(self._dataset, self._dataset.metacell_components))
 
-    def embed_cells(self, cell_rows: Array | None) -> Array:
-        """As in a run, a cell is drawn towards its meta-cell, and an empty cell is at the origin."""
+    def create_cell_embedder(self) -> Callable[[Array], Array]:
+        """Return a function like `CellEmbedder.embed_cells`.
+
+        As in a run, a cell is drawn towards its meta-cell, and an empty cell is at the origin.
+        """
         parameters = {
             "embedding_mean": np.zeros(len(self._loadings), np.float32),
             "embedding_loadings": self._loadings / (1 + self._metacell_weight),
             "embedding_metacell_weight": self._metacell_weight,
         }
-        scores = embed_cells(self._dataset, parameters, cell_rows, None)
-        for start in range(0, len(scores), _ROWS_PER_CHUNK):
-            chunk = scores[start : start + _ROWS_PER_CHUNK]
-            chunk[:] = np.where(chunk.any(axis=1, keepdims=True), self._shift_scores(chunk), 0)
-        return scores
+        embedder = CellEmbedder(self._dataset, parameters)
+
+        def embed_cells(indices: Array) -> Array:
+            scores = embedder.embed_cells(indices)
+            return np.where(scores.any(axis=1, keepdims=True), self._shift_scores(scores), np.float32(0))
+
+        return embed_cells

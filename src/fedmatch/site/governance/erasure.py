@@ -132,7 +132,7 @@ def redact_result(layout: SiteLayout, record: RunRecord) -> None:
         if list_withdrawals(layout, digest):
             if storage.has_result(record.run_id):
                 cell_order, rows = open_dataset(layout, digest).cell_order, read_withdrawn_rows(layout, digest)
-                storage.redact_result(record.run_id, np.flatnonzero(np.isin(cell_order, rows)))
+                storage.redact_result(record.run_id, np.isin(cell_order, rows))
             storage.delete_checkpoints(record.run_id)  # Until its redaction, a result of release 0.1.0 needs one.
 
 

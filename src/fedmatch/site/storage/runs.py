@@ -174,13 +174,13 @@ class RunStorage:
             return True
         return status.content is not None
 
-    def redact_result(self, run_id: str, cell_indices: Array) -> None:
-        """Make the cells at `cell_indices`, in stored order, unmatched in both copies of a result."""
+    def redact_result(self, run_id: str, is_erased: Array) -> None:
+        """Make the cells with `is_erased`, in stored order, unmatched in both copies of a result."""
         status = self.result_store.verify_file(run_id)
         if status.content is None:
             self.result_store.delete_file(run_id)
             return
-        encoded_arrays = redact_cells(status.content.arrays, cell_indices)
+        encoded_arrays = redact_cells(status.content.arrays, is_erased)
         may_need_checkpoint = self.read_checkpoint(run_id, status.content.version) is not None  # In format version 1.
         if encoded_arrays != status.content.arrays or status.damaged_paths or may_need_checkpoint:
             self.write_result(run_id, status.content.version, encoded_arrays)
