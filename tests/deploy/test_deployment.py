@@ -10,10 +10,11 @@ import pytest
 from msgspec.structs import replace
 
 from fedmatch import Client
-from fedmatch.deploy.deployment import Inventory, load_inventory, write_deployment
+from fedmatch.deploy.deployment import Inventory, Worker, load_inventory, write_deployment
 from fedmatch.deploy.nodes import Node
 from fedmatch.deploy.ports import PortReservations
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.site.storage.workers import list_worker_directories, read_worker_config, remove_worker
 from fedmatch.transport.config import ServerAddress, load_node_config, write_node_config
 from tests.system.commands import run_command, wait_until
 
@@ -130,3 +131,24 @@ def test_invalid_inventory_names_its_cause(tmp_path, content, cause):
     (tmp_path / "inventory.toml").write_text(content)
     with pytest.raises(InputError, match=cause):
         load_inventory(tmp_path / "inventory.toml")
+
+
+def test_workers_of_an_inventory_keep_their_keys_and_stay_removed(tmp_path):
+    nodes = Node("hub", "server", "hub.example", 8443), Node("north", "site", "north.example")
+    workers = tuple(Worker(name, "north", f"{name}.example", 8445) for name in ("w1", "w2"))
+    write_deployment(Inventory(nodes, workers), tmp_path)
+    site_directory, worker_directory = tmp_path / "nodes/north", tmp_path / "nodes/w1"
+    key = (worker_directory / "key.pem").read_bytes()
+    assert "site worker --directory /var/lib/fedmatch/w1" in (worker_directory / "start.sh").read_text()
+    assert "MemorySwapMax=0" in (worker_directory / "fedmatch-w1.service").read_text()
+    remove_worker(site_directory, "w2")
+    write_deployment(Inventory(nodes, (replace(workers[0], port=8446), workers[1])), tmp_path)
+    assert (worker_directory / "key.pem").read_bytes() == key
+    assert [read_worker_config(path).port for path in list_worker_directories(site_directory)] == [8446]
+    assert run_command("check", "--directory", worker_directory).stdout.startswith("ok")
+
+
+def test_inventory_admits_no_worker_at_a_site_with_its_own_key():
+    nodes = Node("hub", "server", "hub.example", 8443), Node("north", "site", "north.example", has_own_key=True)
+    with pytest.raises(ValueError, match="site add-worker"):
+        Inventory(nodes, (Worker("w1", "north", "w1.example", 8445),))

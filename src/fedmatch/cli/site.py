@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from fedmatch.cli import atlas, donors, governance, inspect, serve, source_options
+from fedmatch.cli import atlas, donors, governance, inspect, serve, source_options, workers
 from fedmatch.cli.lineages import Lineages, parse_required_lineages, print_lineage_table
 from fedmatch.cli.options import (
     DEFAULT_METACELL_COUNT,
@@ -31,6 +31,7 @@ app.command("inspect")(inspect.inspect_file)
 app.command("serve", epilog="Example: fedmatch site serve --directory site")(serve.start_site)
 app.command("atlases", epilog="Example: fedmatch site atlases --directory site")(atlas.list_site_atlases)
 app.add_typer(governance.app)
+app.add_typer(workers.app)
 app.add_typer(donors.app, name="donors")
 
 ValueScaleOption = Annotated[

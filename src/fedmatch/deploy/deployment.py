@@ -6,12 +6,30 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from fedmatch.deploy.certificates import update_certificate_files
 from fedmatch.deploy.generated_files import DEFAULT_LISTEN_HOST, GeneratedFiles, update_generated_files
-from fedmatch.deploy.nodes import RESEARCHER_NAME, Node, create_nodes, get_node_directory, get_start_arguments
+from fedmatch.deploy.nodes import (
+    RESEARCHER_NAME,
+    Host,
+    Node,
+    StartRole,
+    create_nodes,
+    get_node_directory,
+    get_start_arguments,
+)
 from fedmatch.errors import InputError
 from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, KEY_FILE, Identity
+from fedmatch.protocol.records import Name
+from fedmatch.site.storage.workers import (
+    WORKER_FILE,
+    WorkerConfig,
+    admit_worker,
+    get_worker_directory,
+    read_worker_config,
+    write_worker_config,
+)
 from fedmatch.storage.files import create_directory, write_file
 from fedmatch.transport.config import NodeConfig, load_node_config
 
@@ -35,7 +53,7 @@ RestartSec=1
 CacheDirectory=fedmatch
 Environment=NUMBA_CACHE_DIR=%C/fedmatch
 MemoryMax=90%
-LimitNOFILE=16384
+{swap_limit}LimitNOFILE=16384
 UMask=0077
 NoNewPrivileges=yes
 PrivateTmp=yes
@@ -46,8 +64,16 @@ WantedBy=multi-user.target
 """
 
 
+class Worker(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: Name
+    site: Name
+    host: Host
+    port: Annotated[int, msgspec.Meta(ge=1, le=65535)]
+
+
 class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     nodes: Annotated[tuple[Node, ...], msgspec.Meta(max_length=_MAX_NODE_COUNT)]
+    workers: Annotated[tuple[Worker, ...], msgspec.Meta(max_length=_MAX_NODE_COUNT)] = ()
     install_directory: _SafePath = "/var/lib/fedmatch"
     """On each host, the parent of its node directories."""
     executable: _SafePath = "/opt/fedmatch/bin/fedmatch"
@@ -62,7 +88,17 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         for node in self.nodes:
             if node.role == "server" and not node.port:
                 raise ValueError(f"server {node.name} needs a port")
-        keys = [f"the name {node.name}" for node in self.nodes]
+        sites = {node.name: node for node in self.nodes if node.role == "site"}
+        for worker in self.workers:
+            if worker.site not in sites:
+                raise ValueError(f"worker {worker.name} belongs to {worker.site}, which is not one of its sites")
+            if sites[worker.site].has_own_key:
+                raise ValueError(
+                    f"site {worker.site} has its own key, so its steward admits worker {worker.name} with "
+                    "`fedmatch site add-worker`"
+                )
+        keys = [f"the name {item.name}" for item in self.nodes] + [f"the name {item.name}" for item in self.workers]
+        keys += [f"{worker.host}:{worker.port}" for worker in self.workers]
         keys += [f"{node.host}:{port}" for node in self.nodes for port in (node.port, node.metrics_port) if port]
         if repeated := [key for key, count in collections.Counter(keys).items() if count > 1]:
             raise ValueError(f"several nodes use {repeated[0]}")
@@ -86,15 +122,34 @@ def _write_researcher_directory(directory: Path, files: GeneratedFiles) -> None:
     files.write_config(researcher_directory, load_node_config(directory))
 
 
+def _write_start_files(
+    inventory: Inventory, directory: Path, files: GeneratedFiles, name: str, role: StartRole
+) -> None:
+    command = shlex.join([inventory.executable, *get_start_arguments(role, Path(inventory.install_directory, name))])
+    swap_limit = "MemorySwapMax=0\n" * (role == "worker")  # It must put no cell on its disk.
+    unit = _UNIT.format(role=role, name=name, user=inventory.user, command=command, swap_limit=swap_limit)
+    node_directory = get_node_directory(directory, name)
+    files.write_text(node_directory / "start.sh", f"#!/bin/sh\nexec {command}\n", ("exec ",), 0o755)
+    files.write_text(node_directory / f"fedmatch-{name}.service", unit, ("User=", "ExecStart="), 0o644)
+
+
+def _write_worker(directory: Path, worker: Worker, listen_host: str) -> None:
+    """A repeated call keeps the keys, and admits no worker again that the steward has removed."""
+    site_directory, worker_directory = (get_node_directory(directory, name) for name in (worker.site, worker.name))
+    if not (worker_directory / WORKER_FILE).exists():
+        admit_worker(site_directory, WorkerConfig(worker.name, worker.host, worker.port, listen_host), worker_directory)
+    for target in (worker_directory, get_worker_directory(site_directory, worker.name)):
+        if (target / WORKER_FILE).exists():
+            write_worker_config(target, replace(read_worker_config(target), host=worker.host, port=worker.port))
+
+
 def write_deployment(inventory: Inventory, directory: Path) -> None:
     defaults = NodeConfig(listen_host=inventory.listen_host, round_deadline_seconds=inventory.round_deadline_seconds)
     create_nodes(directory, inventory.nodes, defaults)
     with update_generated_files(directory) as files:
         _write_researcher_directory(directory, files)
         for node in inventory.nodes:
-            arguments = get_start_arguments(node.role, Path(inventory.install_directory, node.name))
-            command = shlex.join([inventory.executable, *arguments])
-            unit = _UNIT.format(role=node.role, name=node.name, user=inventory.user, command=command)
-            node_directory = get_node_directory(directory, node.name)
-            files.write_text(node_directory / "start.sh", f"#!/bin/sh\nexec {command}\n", ("exec ",), 0o755)
-            files.write_text(node_directory / f"fedmatch-{node.name}.service", unit, ("User=", "ExecStart="), 0o644)
+            _write_start_files(inventory, directory, files, node.name, node.role)
+        for worker in inventory.workers:
+            _write_worker(directory, worker, inventory.listen_host)
+            _write_start_files(inventory, directory, files, worker.name, "worker")

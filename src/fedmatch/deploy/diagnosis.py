@@ -21,10 +21,12 @@ from fedmatch.pki.authority import get_certificate_status
 from fedmatch.pki.certificates import get_identity, is_issued_by, read_certificate, read_crl
 from fedmatch.pki.credentials import load_credentials
 from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE
+from fedmatch.pki.pairs import create_pair_context
 from fedmatch.pki.revocations import read_revocations
 from fedmatch.pki.signatures import read_identity
 from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol import api
+from fedmatch.site.daemon.workers.remote.dialer import probe_workers
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.governance.erasure import count_pending_erasures
 from fedmatch.site.governance.inventory import list_dataset_statuses
@@ -38,6 +40,7 @@ from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.ownership import check_mirror_owner
 from fedmatch.site.storage.source_check import check_source_is_unchanged
 from fedmatch.site.storage.stores import repair_cell_files, repair_stored_files
+from fedmatch.site.storage.workers import WORKER_FILE, read_worker_config
 from fedmatch.storage.files import create_directory
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config
 from fedmatch.transport.https import ServerEndpoint
@@ -236,6 +239,12 @@ def _check_sources(directory: Path) -> Iterator[Finding]:
                 yield Finding(f"source of {registration.info.name}", True, str(error), is_warning=True)
 
 
+def _check_worker(directory: Path) -> str:
+    config = read_worker_config(directory)
+    create_pair_context(directory, is_server=True)
+    return f"{config.name} has its keys; `fedmatch check` at its site tests the route to {config.host}:{config.port}"
+
+
 def _check_persons(directory: Path) -> str:
     layout = load_layout(directory)
     if (registry := read_registry(layout)).is_outdated:
@@ -310,6 +319,9 @@ def diagnose_node(directory: Path, awaited_sites: Sequence[str], timeout_seconds
 
 
 def _run_checks(directory: Path, awaited_sites: Sequence[str], timeout_seconds: float) -> Iterator[Finding]:
+    if (directory / WORKER_FILE).exists():
+        yield _run_check("worker", partial(_check_worker, directory))
+        return
     config = load_node_config(directory)
     yield (certificate := _run_check("certificate", partial(_check_certificate, directory)))
     if not certificate.is_ok:
@@ -330,6 +342,8 @@ def _run_checks(directory: Path, awaited_sites: Sequence[str], timeout_seconds: 
         yield _run_check("copies", partial(_check_copies, directory))
         yield _run_check("persons", partial(_check_persons, directory))
         yield _run_check("results", partial(_check_results, directory))
+        for name, cause in probe_workers(directory).items():
+            yield Finding(f"worker {name}", cause is None, cause or "it answers")
     if role == "server":
         yield _run_check("storage", partial(_check_server_storage, directory, config))
     if role != "server" and not config.servers:

@@ -19,14 +19,16 @@ from fedmatch.transport.membership import MembershipStore
 
 RESEARCHER_NAME = "researcher"
 ProcessRole = Literal["site", "server", "shard"]
+StartRole = ProcessRole | Literal["worker"]
+Host = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9.-]+\Z")]
 _Port = Annotated[int, msgspec.Meta(ge=0, le=65535)]
-_SUBCOMMANDS = {"site": ("site", "serve"), "server": ("server",), "shard": ("shard",)}
+_SUBCOMMANDS = {"site": ("site", "serve"), "server": ("server",), "shard": ("shard",), "worker": ("site", "worker")}
 
 
 class Node(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: Name
     role: ProcessRole
-    host: Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9.-]+\Z")]
+    host: Host
     port: _Port = 0
     """A server needs a fixed port. With 0, a shard takes any free one. Sites open none."""
     metrics_port: _Port | None = None
@@ -38,7 +40,7 @@ def get_node_directory(directory: Path, name: str) -> Path:
     return directory / "nodes" / name
 
 
-def get_start_arguments(role: ProcessRole, node_directory: Path) -> list[str]:
+def get_start_arguments(role: StartRole, node_directory: Path) -> list[str]:
     """Return the arguments of the `fedmatch` command that starts a node."""
     return [*_SUBCOMMANDS[role], "--directory", str(node_directory)]
 

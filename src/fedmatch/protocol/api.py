@@ -239,6 +239,8 @@ class SiteInfo(msgspec.Struct, frozen=True):
     catalog_version: int = 0
     has_retired_datasets: bool = False
     """Whether it serves the runs of superseded or withdrawn datasets. A withdrawal can leave it no others."""
+    worker_counts: tuple[int, int] = (0, 0)
+    """The connected site's ready workers, and all that it expects."""
 
     @property
     def is_serving(self) -> bool:

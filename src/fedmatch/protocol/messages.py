@@ -449,6 +449,8 @@ class SiteStatus(Message, frozen=True):
     """Whether the site cannot send this server a change of its catalog, because its audit log is not writable."""
     atlas_digest: str = ""
     """Changes with the site's `AtlasDigests`. Empty if it holds no atlas."""
+    worker_counts: tuple[int, int] = (0, 0)
+    """The site's ready workers, and all that it expects."""
 
 
 class ServerStatus(Message, frozen=True):

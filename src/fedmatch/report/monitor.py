@@ -30,6 +30,8 @@ class Site(msgspec.Struct, frozen=True):
     state: Literal["online", "partial", "offline"]
     """Whether all, some or none of the servers that answer are connected to the site."""
     datasets: list[Dataset]
+    worker_counts: tuple[int, int] = (0, 0)
+    """Its ready workers, and all that it expects."""
 
 
 class Server(msgspec.Struct, frozen=True):
@@ -126,10 +128,11 @@ def merge_overviews(server_names: Sequence[str], overviews: Sequence[Overview]) 
                 datasets[site.name] = [
                     Dataset(info.name, info.side, info.cell_count, info.lineages) for info in site.datasets
                 ]
+    worker_counts = {s.name: s.worker_counts for overview in overviews for s in overview.sites if s.is_connected}
     sites = []
     for name, site_datasets in datasets.items():
         count = connection_counts[name]
         state: Literal["online", "partial", "offline"]
         state = "online" if count == len(overviews) else "partial" if count else "offline"
-        sites.append(Site(name, state, site_datasets))
+        sites.append(Site(name, state, site_datasets, worker_counts.get(name, (0, 0))))
     return Nodes(list(servers.values()), sites, list(shards.values()))

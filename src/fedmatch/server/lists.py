@@ -162,7 +162,10 @@ class ListReader:
         reason = self._sites.describe_catch_up(name)
         has_retired = any(catalog.is_listed(researcher, dataset) for dataset in catalog.retired_digests)
         is_listed = catalog.is_listed(researcher)
-        return api.SiteInfo(name, status is not None, datasets, is_listed, reason, catalog.version, has_retired)
+        worker_counts = status.worker_counts if status else (0, 0)
+        return api.SiteInfo(
+            name, status is not None, datasets, is_listed, reason, catalog.version, has_retired, worker_counts
+        )
 
     def get_overview(self, researcher: str) -> api.Overview:
         shards = self._scheduler.shards.shards.values()

@@ -17,7 +17,7 @@ import uvloop
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.certificates import read_certificate
-from fedmatch.pki.identity import CERTIFICATE_FILE, Identity
+from fedmatch.pki.identity import CERTIFICATE_FILE
 from fedmatch.pki.signatures import read_identity
 from fedmatch.system import PARENT_PID_VARIABLE
 from fedmatch.transport.config import NodeConfig, load_node_config
@@ -38,16 +38,16 @@ _CERTIFICATE_EXPIRY = prometheus_client.Gauge(
 class JsonFormatter(logging.Formatter):
     """Formats a record, with its `extra` fields, as one line of JSON."""
 
-    def __init__(self, identity: Identity) -> None:
+    def __init__(self, name: str, role: str) -> None:
         super().__init__()
-        self._identity = identity
+        self._name, self._role = name, role
 
     def format(self, record: logging.LogRecord) -> str:
         fields = {
             "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
             "level": record.levelname.lower(),
-            "node": self._identity.name,
-            "role": self._identity.role,
+            "node": self._name,
+            "role": self._role,
             "logger": record.name,
             "message": record.getMessage(),
         }
@@ -57,17 +57,31 @@ class JsonFormatter(logging.Formatter):
         return json.dumps(fields, default=str)
 
 
-def run_service(directory: Path, main: Coroutine[Any, Any, None]) -> None:
-    """Run `main` as the node in `directory` until it ends, or until SIGTERM or SIGINT cancels it."""
+def run_process(name: str, role: str, main: Coroutine[Any, Any, None]) -> None:
+    """Run `main` until it ends, or until SIGTERM or SIGINT cancels it."""
     with closing(main):
         handler = logging.StreamHandler()
-        handler.setFormatter(JsonFormatter(read_identity(directory)))
+        handler.setFormatter(JsonFormatter(name, role))
         logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
         logging.captureWarnings(True)
-        _start_metrics_server(load_node_config(directory))
         gc.freeze()  # Full collections would otherwise traverse the objects of all imported modules.
         gc.set_threshold(_GC_ALLOCATION_COUNT)
-        uvloop.run(_run_until_signal(directory, main))
+        uvloop.run(_run_until_signal(main))
+
+
+def run_service(directory: Path, main: Coroutine[Any, Any, None]) -> None:
+    """Run `main` as the node in `directory`, with its metrics."""
+
+    async def run_node() -> None:
+        _start_metrics_server(load_node_config(directory))
+        monitor = asyncio.create_task(_monitor_expiry(directory))
+        try:
+            await main
+        finally:
+            monitor.cancel()
+
+    with closing(main):
+        run_process(*read_identity(directory), run_node())
 
 
 def _start_metrics_server(config: NodeConfig) -> None:
@@ -81,8 +95,8 @@ def _start_metrics_server(config: NodeConfig) -> None:
     logger.info("serving metrics", extra={"metrics_port": server.server_port})
 
 
-async def _run_until_signal(directory: Path, main: Coroutine[Any, Any, None]) -> None:
-    monitors = [asyncio.create_task(_monitor_expiry(directory))]
+async def _run_until_signal(main: Coroutine[Any, Any, None]) -> None:
+    monitors = []
     if parent_pid := os.environ.get(PARENT_PID_VARIABLE):
         monitors.append(asyncio.create_task(_monitor_parent(int(parent_pid))))
     main_task = asyncio.create_task(main)

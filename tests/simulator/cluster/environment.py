@@ -115,7 +115,7 @@ def _list_replacements(loop, network, databases):
         },
         site: {
             "DatasetRegistry": _create_registry,
-            "WorkerPool": lambda *_: Mock(create_model=create_model, start=AsyncMock()),
+            "WorkerPool": lambda *_: Mock(create_model=create_model, start=AsyncMock(), count_workers=lambda: (0, 0)),
             "AuditLog": Mock(),
             "Scrubber": Mock(),
             "JobQueues": Mock(),

@@ -15,10 +15,10 @@ from fedmatch.errors import InputError
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.site.commands.imports import restore_cells
 from fedmatch.site.daemon.registry import DatasetRegistry
-from fedmatch.site.donors.tokens import read_withdrawal_keys
+from fedmatch.site.donors.tokens import GENERATION_SCOPE, read_withdrawal_keys
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
-from fedmatch.site.governance.withdrawal import repeat_withdrawals
+from fedmatch.site.governance.withdrawal import accept_registry, repeat_withdrawals
 from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
 from fedmatch.site.storage.cells import create_cell_store, list_referenced_names, open_cells
 from fedmatch.site.storage.datasets import get_dataset_directories, open_dataset
@@ -230,6 +230,10 @@ class Experiment:
         """The site loses every directory, and has only its backup and the keys at its servers."""
         shutil.rmtree(self.layout.directory)
         restore_backup(self.site.directory / "backup.zip", self.layout.directory)
+        if any(key.dataset_digest == GENERATION_SCOPE for key in self.server_keys - read_withdrawal_keys(self.layout)):
+            with pytest.raises(InputError, match="site donors link"):
+                repeat_withdrawals(self.layout, self.server_keys)
+            accept_registry(self.layout)  # The steward gives up the lost links.
         repeat_withdrawals(self.layout, self.server_keys)
         complete_erasures(self.layout)
         end_restored_state(self.layout)

@@ -152,7 +152,12 @@ function renderNodes({ sites, shards }) {
     `${dataset.lineages.length ? ": " : ""}${dataset.lineages.join(", ")})`;
   renderTable(
     "sites",
-    sortNodes(sites).map(({ name, state, datasets }) => ({ id: name, state, datasets: datasets.map(describeDataset).join(", ") })),
+    sortNodes(sites).map(({ name, state, datasets, worker_counts: [readyCount, expectedCount] }) => ({
+      id: name,
+      state,
+      datasets: datasets.map(describeDataset).join(", "),
+      workers: expectedCount ? `${readyCount} of ${expectedCount}` : "",
+    })),
   );
   renderTable("shards", sortNodes(shards).map(({ name, state, server }) => ({ id: name, state, server })));
   setText(getElement("site-count"), `${countStates(sites, "online", "partial")} of ${sites.length}`);

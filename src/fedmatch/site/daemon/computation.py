@@ -7,8 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedmatch.arrays import Arrays, decode_arrays, encode_arrays
-from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.method.site.dataset import Selection
+from fedmatch.method.site.dataset import CalledDataset, Selection
 from fedmatch.method.site.model import SiteModel
 from fedmatch.method.site.rounds import Steps, finish_round
 from fedmatch.protocol import calls
@@ -24,7 +23,7 @@ class RunModel(Protocol):
 
 
 def create_model(
-    dataset: PreparedDataset, spec: Spec, executor: Executor | None, selection: Selection | None
+    dataset: CalledDataset, spec: Spec, executor: Executor | None, selection: Selection | None
 ) -> SiteModel:
     return SiteModel(dataset, dataset.side, spec, executor, selection)
 
@@ -36,7 +35,7 @@ class EncodedModel:
     _steps: Steps
 
     def __init__(
-        self, dataset: PreparedDataset, spec: Spec, selection: Selection | None, executor: Executor | None = None
+        self, dataset: CalledDataset, spec: Spec, selection: Selection | None, executor: Executor | None = None
     ) -> None:
         self._model = create_model(dataset, spec, executor, selection)
 

@@ -134,6 +134,7 @@ class _Site:
             configured_servers=tuple(server.name for server in config.servers),
             catch_up_reason=self._catch_up.describe_wait(),
             atlas_digest=self._atlases.digest,
+            worker_counts=self._workers.count_workers(),
         )
 
     async def _report_continuously(self) -> None:

@@ -47,7 +47,6 @@ class HashingModel:
 @pytest.fixture(autouse=True)
 def replace_method(monkeypatch):
     monkeypatch.setattr(threads, "EncodedModel", HashingModel)
-    monkeypatch.setattr(service, "check_kernels", bool)
     monkeypatch.setattr(service.gc, "freeze", bool)
 
 
@@ -57,12 +56,11 @@ async def connect_workers(count):
     transports, tasks = {}, []
     for index in range(count):
         site_streams, worker_streams = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
-        worker = ConnectedWorker(f"worker {index}", Channel(*site_streams, messages.WorkerToSite))
-        channel = Channel(*worker_streams, messages.SiteToWorker)
-        worker_service = service.WorkerService(channel, 1, lambda *_: SimpleNamespace(create_view=object))
-        tasks.append(asyncio.create_task(worker_service.serve_site()))
-        await worker.initialize([])
-        tasks.append(asyncio.create_task(worker.receive_messages(print)))
+        worker = ConnectedWorker(f"worker {index}", Channel(*site_streams, messages.WorkerToSite), None, None)
+        worker_service = service.WorkerService(Channel(*worker_streams, messages.SiteToWorker), 1)
+        tasks.append(asyncio.create_task(worker_service.serve_site(messages.Initialize(()), str)))
+        tasks.append(asyncio.create_task(worker.serve_channel([], (is_initialized := asyncio.Event()).set)))
+        await is_initialized.wait()
         transports[worker] = worker_streams[1].transport
     record, own_threads = create_record(0), threads.ThreadWorker(1, 1)
     inputs = RunInputs(SimpleNamespace(digest="digest"), record.request.spec, None)

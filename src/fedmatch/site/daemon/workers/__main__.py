@@ -7,12 +7,13 @@ import asyncio
 import os
 import socket
 import sys
-from collections.abc import Callable
+from functools import cache, partial
 from pathlib import Path
 
 import uvloop
 
 from fedmatch.datasets.verified import VerifiedDataset
+from fedmatch.method.self_test import check_kernels
 from fedmatch.site.daemon.workers.channel import BUFFER_BYTES, Channel
 from fedmatch.site.daemon.workers.messages import SiteToWorker
 from fedmatch.site.daemon.workers.service import WorkerService
@@ -21,13 +22,18 @@ from fedmatch.system import configure_allocator, exit_with_parent
 
 
 async def _serve_parent(thread_count: int, dataset_roots: list[Path]) -> None:
-    def open_dataset(digest: str, on_damage: Callable[[], None]) -> VerifiedDataset:
-        """A withdrawal writes to directories of another name, so a run never reads the redacted dataset."""
-        return open_copies([root / digest for root in dataset_roots], on_damage)
-
     streams = await asyncio.open_unix_connection(sock=socket.socket(fileno=os.dup(0)), limit=BUFFER_BYTES)
+    service = WorkerService(channel := Channel(*streams, SiteToWorker), thread_count)
+
+    @cache
+    def open_dataset(digest: str) -> VerifiedDataset:
+        """A withdrawal writes to directories of another name, so a run never reads the redacted dataset."""
+        return open_copies([root / digest for root in dataset_roots], partial(service.damaged_digests.add, digest))
+
     try:
-        await WorkerService(Channel(*streams, SiteToWorker), thread_count, open_dataset).serve_site()
+        first_message = await channel.receive_message()  # The site sends it once it has compiled the kernels.
+        check_kernels()
+        await service.serve_site(first_message, lambda digest: open_dataset(digest).create_view())
     except* ConnectionError:
         os._exit(0)  # The interpreter would wait for the calls in progress.
 

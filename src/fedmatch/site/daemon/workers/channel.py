@@ -14,7 +14,14 @@ _ENCODER = msgspec.msgpack.Encoder()
 class Channel:
     """`received_type` is the union of the messages that the other end sends."""
 
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, received_type: Any) -> None:
+    def __init__(
+        self,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        received_type: Any,
+        timeout_seconds: float | None = None,
+    ) -> None:
+        self._timeout_seconds = timeout_seconds
         self._reader, self._writer, self._decoder = reader, writer, msgspec.msgpack.Decoder(received_type)
 
     def send_message(self, message: msgspec.Struct) -> None:
@@ -24,12 +31,15 @@ class Channel:
             self._writer.writelines((len(data).to_bytes(_HEADER_BYTES), data))
 
     async def receive_message(self) -> Any:
-        """Raise `ConnectionError` once the stream is closed."""
+        """Raise `ConnectionError` once the stream is closed, and `TimeoutError` if no message arrives in time."""
         try:
-            byte_count = int.from_bytes(await self._reader.readexactly(_HEADER_BYTES))
-            return self._decoder.decode(await self._reader.readexactly(byte_count))
+            async with asyncio.timeout(self._timeout_seconds):
+                byte_count = int.from_bytes(await self._reader.readexactly(_HEADER_BYTES))
+                return self._decoder.decode(await self._reader.readexactly(byte_count))
         except asyncio.IncompleteReadError as error:
             raise ConnectionResetError("the channel is closed") from error
+        except msgspec.DecodeError as error:
+            raise ConnectionError("a message is invalid; the site and its workers need the same release") from error
 
     def close(self) -> None:
         if not self._writer.is_closing():

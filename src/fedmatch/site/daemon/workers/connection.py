@@ -3,64 +3,80 @@
 import asyncio
 import logging
 import weakref
-from collections.abc import Callable, Collection, Sequence
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
 from functools import partial
 from itertools import count
+from typing import Any
 
 from fedmatch.arrays import encode_arrays
-from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol.calls import Call, CallOutput
-from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import NODE_VERSION
 from fedmatch.site.daemon.workers import messages
 from fedmatch.site.daemon.workers.base import RunInputs, Session, Worker, WorkerLostError
 from fedmatch.site.daemon.workers.channel import Channel
+from fedmatch.site.daemon.workers.failures import decode_failure, encode_failure
 
 _LOGGER = logging.getLogger(__name__)
 _SUSPENSION_SECONDS = 1.0
 """The calls of a worker that is silent for this long are repeated elsewhere."""
-_SILENCE_TIMEOUT_SECONDS = 5.0
 _START_TIMEOUT_SECONDS = 600.0
-"""Without a writable kernel cache, a worker has to compile."""
+"""Without a writable kernel cache, a local worker has to compile before its first message."""
+ReadData = Callable[[messages.DataRequest], Awaitable[bytes]]
 
 
 class ConnectedWorker(Worker):
-    def __init__(self, name: str, channel: Channel) -> None:
+    """`read_data` answers the worker's requests for a dataset that it has been given work on."""
+
+    def __init__(self, name: str, channel: Channel, read_data: ReadData, report_damage: Callable[[str], None]) -> None:
         super().__init__(1)
-        self.name, self._channel = name, channel
-        self.is_ready = False
+        self.name, self._channel, self._read_data, self._report_damage = name, channel, read_data, report_damage
+        self.is_ready = self.is_initialized = False
         self.dataset_digests: set[str] = set()
         """The datasets that it may have read."""
         self._ids = count()
         self._replies: dict[int, asyncio.Future[CallOutput | messages.Failure | None]] = {}
-        self._silent_seconds = 0.0
+        self._silent_seconds = -_START_TIMEOUT_SECONDS
+        self._tasks: set[asyncio.Task[None]] = set()
 
-    async def initialize(self, dataset_digests: Collection[str]) -> None:
+    async def serve_channel(self, dataset_digests: Collection[str], on_initialized: Callable[[], None]) -> None:
+        """Raise `OSError` when the worker has ended, is closed or has been silent for too long."""
         self.dataset_digests.update(dataset_digests)
         self._channel.send_message(messages.Initialize(tuple(dataset_digests)))
-        async with asyncio.timeout(_START_TIMEOUT_SECONDS):
-            if await self._channel.receive_message() != messages.Ready(NODE_VERSION):
-                raise UnavailableError("it has another release of fedmatch than the running site")
-        self.is_ready = True
-
-    async def receive_messages(self, report_damage: Callable[[str], None]) -> None:
-        """Return when the worker has ended, is closed or has been silent for too long."""
-        watchdog = asyncio.create_task(self._watch_silence())
+        self._start_task(self._ping_continuously())
         try:
-            with suppress(OSError):
-                while True:
-                    message = await self._channel.receive_message()
-                    self._silent_seconds, self.is_ready = 0.0, True
-                    if isinstance(message, messages.Executed):
-                        self._complete_request(message.request_id, message.output)
-                    else:
-                        for digest in message.damaged_digests:
-                            report_damage(digest)
+            while True:
+                match await self._channel.receive_message():
+                    case messages.Ready(version):
+                        if version != NODE_VERSION:
+                            raise UnavailableError("it has another release of fedmatch than the running site")
+                        self.is_initialized = True
+                        on_initialized()
+                    case messages.Executed(request_id, output):
+                        self._complete_request(request_id, output)
+                    case messages.ReadData(request_id, request):
+                        self._start_task(self._send_data(request_id, request))
+                    case messages.Heartbeat(damaged_digests):
+                        for digest in damaged_digests:
+                            self._report_damage(digest)
+                self._silent_seconds, self.is_ready = 0.0, self.is_initialized
         finally:
-            watchdog.cancel()
+            for task in self._tasks:
+                task.cancel()
             self.close()
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._tasks.remove)
+
+    async def _send_data(self, request_id: int, request: messages.DataRequest) -> None:
+        data: bytes | messages.Failure = messages.Failure("unavailable", "the worker has no run on that dataset")
+        if request.dataset_digest in self.dataset_digests:
+            try:
+                data = await self._read_data(request)
+            except Exception as error:
+                data = encode_failure(error)
+        self._channel.send_message(messages.DataRead(request_id, data))
 
     def close(self) -> None:
         self._channel.close()
@@ -89,9 +105,7 @@ class ConnectedWorker(Worker):
             raise WorkerLostError
         if isinstance(output, CallOutput):
             return output
-        if output.kind == "error":
-            raise RuntimeError(f"a call has failed in {self.name}:\n{output.text}")
-        raise DamagedDatasetError(output.text) if output.kind == "damaged" else RejectionError(output.kind, output.text)
+        raise decode_failure(output)
 
     def _complete_request(self, request_id: int, output: CallOutput | messages.Failure | None) -> None:
         if (reply := self._replies.pop(request_id, None)) and not reply.done():
@@ -102,12 +116,13 @@ class ConnectedWorker(Worker):
         for request_id in list(self._replies):
             self._complete_request(request_id, None)
 
-    async def _watch_silence(self) -> None:
-        """Time for which the site is stopped too counts as at most one heartbeat interval."""
-        while self._silent_seconds <= _SILENCE_TIMEOUT_SECONDS:
-            await asyncio.sleep(messages.HEARTBEAT_SECONDS)
-            self._silent_seconds += messages.HEARTBEAT_SECONDS
+    async def _ping_continuously(self) -> None:
+        """Time for which the site is stopped too counts as at most one interval."""
+        while self._silent_seconds <= messages.SILENCE_TIMEOUT_SECONDS:
+            self._channel.send_message(messages.Ping())
+            await asyncio.sleep(messages.PING_SECONDS)
+            self._silent_seconds += messages.PING_SECONDS
             if self._silent_seconds >= _SUSPENSION_SECONDS:
                 self._suspend()
-        _LOGGER.warning("%s has been silent for %d s", self.name, _SILENCE_TIMEOUT_SECONDS)
+        _LOGGER.warning("%s has been silent for %d s", self.name, messages.SILENCE_TIMEOUT_SECONDS)
         self.close()

@@ -8,7 +8,9 @@ from fedmatch.protocol.calls import Call, CallOutput
 from fedmatch.protocol.messages import NodeVersion, RejectionKind
 from fedmatch.protocol.spec import Spec
 
-HEARTBEAT_SECONDS = 0.25
+PING_SECONDS = 0.25
+SILENCE_TIMEOUT_SECONDS = 5.0
+"""After it, the site disconnects a worker, and a remote worker clears its memory."""
 
 
 class _Message(msgspec.Struct, frozen=True, tag=True):
@@ -16,9 +18,13 @@ class _Message(msgspec.Struct, frozen=True, tag=True):
 
 
 class Initialize(_Message, frozen=True):
-    """The site's first message. The worker loads its kernels and these datasets, and replies with `Ready`."""
+    """The site's first message. The worker loads these datasets, and replies with `Ready`."""
 
     dataset_digests: tuple[str, ...]
+
+
+class Ping(_Message, frozen=True):
+    """The worker replies with `Heartbeat`."""
 
 
 class OpenSession(_Message, frozen=True):
@@ -60,5 +66,44 @@ class Executed(_Message, frozen=True):
     output: CallOutput | Failure
 
 
-SiteToWorker = Initialize | OpenSession | ExecuteCalls | CloseSession
-WorkerToSite = Ready | Heartbeat | Executed
+class ArrayHeader(msgspec.Struct, frozen=True):
+    data_type: str
+    shape: tuple[int, ...]
+    is_read_in_parts: bool
+
+
+class DatasetDescription(msgspec.Struct, frozen=True):
+    arrays: dict[str, ArrayHeader]
+    values: dict[str, msgspec.Raw]
+
+
+class DescribeDataset(_Message, frozen=True):
+    """The data is an encoded `DatasetDescription`."""
+
+    dataset_digest: str
+
+
+class ReadRows(_Message, frozen=True):
+    dataset_digest: str
+    name: str
+    start: int
+    stop: int
+
+
+DataRequest = DescribeDataset | ReadRows
+
+
+class ReadData(_Message, frozen=True):
+    """From a remote worker. The site replies with `DataRead`."""
+
+    request_id: int
+    request: DataRequest
+
+
+class DataRead(_Message, frozen=True):
+    request_id: int
+    data: bytes | Failure
+
+
+SiteToWorker = Initialize | Ping | OpenSession | ExecuteCalls | CloseSession | DataRead
+WorkerToSite = Ready | Heartbeat | Executed | ReadData

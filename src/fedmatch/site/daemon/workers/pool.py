@@ -3,8 +3,9 @@
 import asyncio
 import logging
 from collections.abc import Callable, Collection, Sequence
-from contextlib import AbstractAsyncContextManager, closing, suppress
+from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
+from pathlib import Path
 from weakref import WeakSet
 
 from prometheus_client import Gauge
@@ -16,22 +17,28 @@ from fedmatch.method.site.dataset import Selection
 from fedmatch.protocol.records import RunRecord
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.workers.base import RunInputs, Worker
+from fedmatch.site.daemon.workers.channel import Channel
 from fedmatch.site.daemon.workers.connection import ConnectedWorker
 from fedmatch.site.daemon.workers.local import start_local_worker
 from fedmatch.site.daemon.workers.model import PooledModel
+from fedmatch.site.daemon.workers.remote.dialer import dial_worker
+from fedmatch.site.daemon.workers.remote.sender import DatasetServer
 from fedmatch.site.daemon.workers.threads import ThreadWorker
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.workers import WORKER_FILE, list_worker_directories
 
 _LOGGER = logging.getLogger(__name__)
 _READY_WORKERS = Gauge("fedmatch_site_workers", "Workers that are ready for runs.")
+_EXPECTED_WORKERS = Gauge("fedmatch_site_expected_workers", "Local and admitted remote workers.")
 _MIN_METACELL_COUNT = 20_000
 """By default, a site starts workers only for a dataset of this size. Each costs 100 MiB and 1.5 s of CPU time."""
 _START_WAIT_SECONDS = 10.0
 """A starting site waits this long for its workers, so that it need not load the datasets into its own process."""
-_MAX_RESTART_DELAY_SECONDS = 60.0
+_MIN_DELAY_SECONDS, _MAX_REDIAL_DELAY_SECONDS, _MAX_RESTART_DELAY_SECONDS = 0.25, 2.0, 60.0
+_POLL_SECONDS = 1.0
 
-_Connect = Callable[[], AbstractAsyncContextManager[ConnectedWorker]]
+_Connect = Callable[[], AbstractAsyncContextManager[Channel]]
 
 
 class WorkerPool:
@@ -43,15 +50,24 @@ class WorkerPool:
         self._own_threads = ThreadWorker(max(thread_count // 4, 2), thread_count)
         self._workers: list[ConnectedWorker] = []
         self._supervisors: list[asyncio.Task[None]] = []
+        self._remote_supervisors: dict[tuple[Path, bytes], asyncio.Task[None]] = {}
+        """By the directory and the content of its `WORKER_FILE`."""
+        self._dataset_server = DatasetServer(layout, registry.report_damage)
         self._models = WeakSet[PooledModel]()
         self._are_kernels_cached, self._is_worker_added = asyncio.Event(), asyncio.Event()
-        _READY_WORKERS.set_function(lambda: len(self._list_ready_workers()))
+        _READY_WORKERS.set_function(lambda: self.count_workers()[0])
+        _EXPECTED_WORKERS.set_function(lambda: self.count_workers()[1])
+
+    def count_workers(self) -> tuple[int, int]:
+        """Return the number of ready workers, and that of the local and the admitted remote ones."""
+        return len(self._list_ready_workers()), len(self._supervisors) + len(self._remote_supervisors)
 
     async def start(self) -> None:
-        """Check the kernels, which the workers await so that only one process compiles. Then wait for the workers."""
+        """Check the kernels, which the workers await so that only one process compiles. Wait for the local ones."""
         self.add_missing_workers()
         await asyncio.to_thread(check_kernels)
         self._are_kernels_cached.set()
+        self._follower = asyncio.create_task(self._follow_remote_workers())
         with suppress(TimeoutError):
             async with asyncio.timeout(_START_WAIT_SECONDS):
                 while len(self._list_ready_workers()) < len(self._supervisors):
@@ -59,14 +75,17 @@ class WorkerPool:
                     self._is_worker_added.clear()
 
     def add_missing_workers(self) -> None:
-        """Start the workers that the configuration or the current datasets need and that do not exist yet."""
+        """Start the local workers that the configuration or the current datasets need and that are missing."""
         worker_count = self._layout.config.worker_count
         if worker_count is None:
             is_large = any(info.metacell_count >= _MIN_METACELL_COUNT for info in self._registry.list_datasets())
             worker_count = self._thread_count // 2 * is_large
         while len(self._supervisors) < worker_count:
             connect = partial(start_local_worker, self._thread_count, self._layout.dataset_roots)
-            self._supervisors.append(asyncio.create_task(self._supervise_continuously(connect)))
+            name = f"process {len(self._supervisors) + 1}"
+            self._supervisors.append(
+                asyncio.create_task(self._supervise_continuously(name, connect, _MAX_RESTART_DELAY_SECONDS))
+            )
 
     def create_model(self, dataset: PreparedDataset, record: RunRecord, selection: Selection | None) -> PooledModel:
         model = PooledModel(record, RunInputs(dataset, record.request.spec, selection), self._list_workers, self._loop)
@@ -87,6 +106,7 @@ class WorkerPool:
 
     def replace_workers(self, dataset_digests: Collection[str]) -> None:
         """End the workers that have read any of these erased datasets. Their other runs move."""
+        self._dataset_server.free_datasets()
         for model in self._models:
             model.is_erased |= model.inputs.dataset.digest in dataset_digests
         for worker in self._workers:
@@ -99,30 +119,51 @@ class WorkerPool:
     def _list_workers(self) -> Sequence[Worker]:
         return self._list_ready_workers() or [self._own_threads]
 
-    async def _supervise_continuously(self, connect: _Connect) -> None:
-        failure_count = 0
+    async def _follow_remote_workers(self) -> None:
         while True:
+            with suppress(OSError):
+                keys = await asyncio.to_thread(_read_remote_keys, self._layout.directory)
+                for key in self._remote_supervisors.keys() - keys:
+                    self._remote_supervisors.pop(key).cancel()
+                for directory, content in keys - self._remote_supervisors.keys():
+                    connect = partial(dial_worker, directory)
+                    supervisor = self._supervise_continuously(directory.name, connect, _MAX_REDIAL_DELAY_SECONDS)
+                    self._remote_supervisors[directory, content] = asyncio.create_task(supervisor)
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _supervise_continuously(self, name: str, connect: _Connect, max_delay_seconds: float) -> None:
+        delay_seconds, logged_cause = _MIN_DELAY_SECONDS, None
+        while True:
+            worker = None
             try:
-                async with connect() as worker:
-                    with closing(worker):
-                        await self._supervise_worker(worker)
-                failure_count = 0
+                async with connect() as channel:
+                    read_data, report_damage = self._dataset_server.read_data, self._registry.report_damage
+                    await self._supervise_worker(
+                        worker := ConnectedWorker(f"worker {name}", channel, read_data, report_damage)
+                    )
             except (FedmatchError, OSError) as error:
-                _LOGGER.error("cannot start a worker: %s", error)
-                await asyncio.sleep(min(2**failure_count, _MAX_RESTART_DELAY_SECONDS))
-                failure_count += 1
+                if worker and worker.is_initialized:
+                    delay_seconds, logged_cause = _MIN_DELAY_SECONDS, None
+                if logged_cause != (logged_cause := str(error)):
+                    _LOGGER.warning("worker %s is unavailable: %s", name, error)
+            await asyncio.sleep(delay_seconds)
+            delay_seconds = min(2 * delay_seconds, max_delay_seconds)
 
     async def _supervise_worker(self, worker: ConnectedWorker) -> None:
-        """Return when `worker` has ended. Raise an exception if it has never been ready."""
+        def announce_worker() -> None:
+            _LOGGER.info("%s is ready", worker.name)
+            self._is_worker_added.set()
+
         await self._are_kernels_cached.wait()
         self._workers.append(worker)
         try:
             # Noted before the withdrawals are read, so that `replace_workers` sees a digest if one is added meanwhile.
-            worker.dataset_digests.update(digests := [info.digest for info in self._registry.list_datasets()[-1:]])
+            worker.dataset_digests.update(digests := {info.digest for info in self._registry.list_datasets()[-1:]})
             withdrawn_digests = {item.digest for item in await asyncio.to_thread(list_withdrawals, self._layout)}
-            await worker.initialize(set(digests) - withdrawn_digests)
-            _LOGGER.info("%s is ready", worker.name)
-            self._is_worker_added.set()
-            await worker.receive_messages(self._registry.report_damage)
+            await worker.serve_channel(digests - withdrawn_digests, announce_worker)
         finally:
             self._workers.remove(worker)
+
+
+def _read_remote_keys(site_directory: Path) -> set[tuple[Path, bytes]]:
+    return {(path, (path / WORKER_FILE).read_bytes()) for path in list_worker_directories(site_directory)}

@@ -4,12 +4,15 @@ import asyncio
 from collections.abc import Callable, Sequence
 from functools import cache, partial
 
+from fedmatch.method.site.dataset import CalledDataset, Selection
 from fedmatch.protocol.calls import Call, CallOutput, ComputeResult
+from fedmatch.protocol.spec import Spec
 from fedmatch.site.daemon.computation import EncodedModel
 from fedmatch.site.daemon.workers.base import RunInputs, Session, Worker
 from fedmatch.system import create_thread_pool
 
-RESULT_NICENESS = 10
+ModelInputs = tuple[CalledDataset, Spec, Selection | None]
+_RESULT_NICENESS = 10
 """Results yield to steps, whose output keeps the link and the shards busy. On Linux, niceness belongs to a thread."""
 
 
@@ -19,8 +22,8 @@ class ThreadWorker(Worker):
     def __init__(self, step_thread_count: int, cell_thread_count: int) -> None:
         super().__init__(step_thread_count)
         self._step_executor = create_thread_pool(step_thread_count)
-        self._result_executor = create_thread_pool(1, RESULT_NICENESS)
-        self._cell_executor = create_thread_pool(cell_thread_count, RESULT_NICENESS) if cell_thread_count > 1 else None
+        self._result_executor = create_thread_pool(1, _RESULT_NICENESS)
+        self._cell_executor = create_thread_pool(cell_thread_count, _RESULT_NICENESS) if cell_thread_count > 1 else None
 
     async def start_threads(self) -> None:
         for executor in (self._step_executor, self._result_executor):
@@ -29,7 +32,7 @@ class ThreadWorker(Worker):
     def open_session(self, inputs: RunInputs) -> Session:
         return self.open_lazy_session(lambda: inputs)
 
-    def open_lazy_session(self, load_inputs: Callable[[], RunInputs]) -> Session:
+    def open_lazy_session(self, load_inputs: Callable[[], ModelInputs]) -> Session:
         """Return a session whose first call runs `load_inputs` outside the event loop."""
         return partial(self._execute_calls, cache(lambda: EncodedModel(*load_inputs(), self._cell_executor)))
 
