@@ -6,7 +6,7 @@ WARMED := .venv/.warmed
 TEST_WORKERS ?= $(shell nproc 2>/dev/null || echo auto)
 MAX_TEST_WORKERS ?= 12
 
-.PHONY: setup test lint demo bench bench-scale accuracy faults rolling-upgrade portability lock
+.PHONY: setup test lint demo bench bench-scale bench-site accuracy faults rolling-upgrade portability lock
 
 setup: $(WARMED)
 
@@ -41,6 +41,9 @@ bench: setup
 
 bench-scale: setup
 	@$(BIN)/python -m benchmarks.scale $(ARGS)
+
+bench-site: setup
+	@$(BIN)/python -m benchmarks.site_rate $(ARGS)
 
 accuracy: setup
 	@$(BIN)/python -m benchmarks.accuracy $(ARGS)
