@@ -4,39 +4,26 @@ Each measurement is one line of JSON. The solver's times are the minimum, median
 """
 
 import argparse
-import asyncio
 import json
 import resource
-import tempfile
 import time
-from contextlib import closing
 from functools import partial
 from pathlib import Path
 
 import numpy as np
-import uvloop
 
 from benchmarks import DATA_DIRECTORY
 from fedmatch.assignment.solver import UNIT, find_best_dots, solve_assignment
-from fedmatch.deploy.consortium import start_cluster
-from fedmatch.deploy.local import LocalCluster
-from fedmatch.deploy.nodes import get_node_directory
-from fedmatch.protocol.messages import ShardAddress
-from fedmatch.shard.scans import RemoteScanPool
 from fedmatch.synthetic.assignment import (
     SHARED_INPUT_NAMES,
-    ThreadPool,
     check_certificate,
-    compute_digest,
     compute_optimum,
     generate_clusters,
     load_shared_input,
 )
 from fedmatch.system import configure_allocator
-from fedmatch.transport.config import NodeConfig
 
 _CHECKED_ROW_COUNT = 500
-_SHARD_COUNTS = (1, 2, 4, 8)
 
 
 def measure_calls(function, repeat_count):
@@ -50,9 +37,9 @@ def measure_calls(function, repeat_count):
     return result, {"wall_seconds": wall_seconds, "cpu_seconds": cpu_seconds}
 
 
-def measure_solve(problem, repeat_count, pool=None):
+def measure_solve(problem, repeat_count):
     left, right, _ = problem
-    result, times = measure_calls(partial(solve_assignment, *problem, pool=pool), repeat_count)
+    result, times = measure_calls(partial(solve_assignment, *problem), repeat_count)
     peak_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
     check_certificate(*problem, result, row_stride=1 + len(left) // _CHECKED_ROW_COUNT)
     shape = [len(left), *right.shape]
@@ -80,51 +67,6 @@ def measure_ties(options):
         yield {"copies": copy_count} | measure_solve(problem, options.repeats)[1]
 
 
-def measure_pool(options):
-    problem = load_shared_input(options.data, "skew_round2")
-    expected = compute_digest(solve_assignment(*problem))
-    for worker_count in (2, 4, 8):
-        pool = ThreadPool(worker_count)
-        result, summary = measure_solve(problem, options.repeats, pool)
-        if compute_digest(result) != expected:
-            raise RuntimeError(f"{worker_count} workers changed the result")
-        totals = {name: getattr(pool, name) for name in ("round_trip_count", "sent_bytes", "received_bytes")}
-        yield {"threads": worker_count} | summary | {name: total // options.repeats for name, total in totals.items()}
-
-
-def find_shard_address(cluster, name):
-    (listener,) = (socket for socket in cluster.find_process(name).net_connections() if socket.status == "LISTEN")
-    return ShardAddress(name, f"https://{listener.laddr.ip}:{listener.laddr.port}")
-
-
-async def solve_as_lead(directory, addresses, problem):
-    with closing(RemoteScanPool(directory, addresses, timeout_seconds=60)) as pool:
-        result = await asyncio.to_thread(solve_assignment, *problem, pool=pool)
-    if pool.worker_count <= len(addresses):
-        raise RuntimeError(f"only {pool.worker_count} of {1 + len(addresses)} shards took part")
-    return result
-
-
-def measure_shards(options):
-    """This process is the lead, and the CPU times are its own. Connecting to the other shards is included."""
-    problem = load_shared_input(options.data, "skew_round2")
-    expected = compute_digest(solve_assignment(*problem))
-    with tempfile.TemporaryDirectory(prefix="fedmatch-") as directory:
-        cluster = LocalCluster.create(Path(directory), [], 1, max(_SHARD_COUNTS), NodeConfig())
-        start_cluster(cluster)
-        try:
-            lead, *others = cluster.list_names("shard")
-            addresses = [find_shard_address(cluster, name) for name in others]
-            for shard_count in _SHARD_COUNTS:
-                arguments = get_node_directory(cluster.directory, lead), addresses[: shard_count - 1], problem
-                result, times = measure_calls(lambda a=arguments: uvloop.run(solve_as_lead(*a)), options.repeats)
-                if compute_digest(result) != expected:
-                    raise RuntimeError(f"{shard_count} shards changed the result")
-                yield {"shards": shard_count} | times
-        finally:
-            cluster.stop_processes()
-
-
 def compare_with_scipy(options):
     for name in ("skew_round2", "skew_round0"):
         left, right, threshold = load_shared_input(options.data, name)
@@ -147,8 +89,6 @@ SECTIONS = {
     "kernel": measure_kernel,
     "shared": measure_shared_inputs,
     "ties": measure_ties,
-    "pool": measure_pool,
-    "shards": measure_shards,
     "growth": measure_growth,
     "scipy": compare_with_scipy,
 }
@@ -166,7 +106,7 @@ def main():
         parser.error(f"unknown sections: {', '.join(sorted(unknown_sections))}")
     configure_allocator()
     warm_up_sides = generate_clusters(np.random.default_rng(0), (18_000, 18_000), 2)
-    solve_assignment(*warm_up_sides, UNIT - 2000, pool=ThreadPool(2))
+    solve_assignment(*warm_up_sides, UNIT - 2000)
     find_best_dots(*warm_up_sides)
     for section in options.sections or SECTIONS:
         for record in SECTIONS[section](options):

@@ -6,13 +6,11 @@ On one machine:
 
 `burst` has many small runs and gets five sixths of the faults. The other clusters run beside it, in turn:
 
-- `scans` has two large runs at a time, whose solves use scan shards, and gets the remaining sixth: the faults of
-  shards, and crashes and pauses.
+- `large` has two large runs at a time, and gets the remaining sixth: the faults of shards, and crashes and pauses.
 - `membership` has more servers than a record has copies. It gets a third as many faults in addition, among which
   servers are added, replaced and removed.
 - `catch-up` gets a twentieth as many, one at a time, after which only outdated nodes can answer.
 - `volumes` gets a tenth as many power losses and full disks. It needs root, and is left out otherwise.
-- `shard-links` is like `scans`, and gets a twentieth as many partitions between shards.
 
 On separate machines, from the repository's root, with node directories from `fedmatch.deploy.nodes.create_nodes`:
 
@@ -53,7 +51,6 @@ from tests.faults.injector import (
     ALL_FAULTS,
     CATCH_UP_KINDS,
     MEMBERSHIP_CHANGES,
-    SHARD_LINK_KINDS,
     STALL_FAULTS,
     VOLUME_KINDS,
     create_faults,
@@ -61,8 +58,8 @@ from tests.faults.injector import (
 from tests.faults.scenarios import SCENARIOS
 from tests.faults.volumes import can_mount_volumes
 
-_FAULT_DIVISORS = {"scans": 6, "membership": 3, "catch-up": 20, "volumes": 10, "shard-links": 20}
-_SCAN_FAULTS = tuple((kind, role) for kind, role in ALL_FAULTS if role == "shard" or kind in ("kill", "stop"))
+_FAULT_DIVISORS = {"large": 6, "membership": 3, "catch-up": 20, "volumes": 10}
+_LARGE_RUN_FAULTS = tuple((kind, role) for kind, role in ALL_FAULTS if role == "shard" or kind in ("kill", "stop"))
 _MEMBERSHIP_FAULTS = (
     *MEMBERSHIP_CHANGES * 2,
     *((kind, role) for kind, role in ALL_FAULTS if role == "server" or kind in ("kill", "stop", "partition")),
@@ -77,7 +74,7 @@ def create_experiments(options):
         return create_faults(choices, count, options.seed) if choices else []
 
     counts = Counter({name: options.faults // divisor for name, divisor in _FAULT_DIVISORS.items()})
-    counts["burst"] = options.faults - counts["scans"]
+    counts["burst"] = options.faults - counts["large"]
     if options.skip_volumes:
         del counts["volumes"]
     counts = Counter({options.only: options.faults}) if options.only else counts
@@ -96,8 +93,8 @@ def create_experiments(options):
         tuple(options.defect),
         isolated_count=len(isolated_faults),
     )
-    scans = burst._replace(
-        faults=draw_faults(_SCAN_FAULTS, counts["scans"]),
+    large = burst._replace(
+        faults=draw_faults(_LARGE_RUN_FAULTS, counts["large"]),
         site_count=2,
         server_count=2,
         shard_count=8,
@@ -118,13 +115,12 @@ def create_experiments(options):
     small = membership._replace(site_count=4, server_count=3, shard_count=2, concurrency=4)
     experiments = {
         "burst": burst,
-        "scans": scans,
+        "large": large,
         "membership": membership,
         "catch-up": small._replace(
             faults=draw_faults(CATCH_UP_KINDS, counts["catch-up"]), isolated_count=counts["catch-up"]
         ),
         "volumes": small._replace(faults=draw_faults(VOLUME_KINDS, counts["volumes"]), concurrency=8),
-        "shard-links": scans._replace(faults=draw_faults(SHARD_LINK_KINDS, counts["shard-links"])),
     }
     return {name: experiment for name, experiment in experiments.items() if experiment.faults}
 
@@ -142,7 +138,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--only", choices=("burst", *_FAULT_DIVISORS), help="give all faults to one cluster")
     parser.add_argument("--skip-volumes", action="store_true", help="omit the cluster `volumes`, which needs root")
-    kinds = sorted(dict(ALL_FAULTS + MEMBERSHIP_CHANGES + CATCH_UP_KINDS + VOLUME_KINDS + SHARD_LINK_KINDS))
+    kinds = sorted(dict(ALL_FAULTS + MEMBERSHIP_CHANGES + CATCH_UP_KINDS + VOLUME_KINDS))
     parser.add_argument("--kind", choices=kinds, action="append", help="inject only these kinds")
     parser.add_argument("--defect", choices=DEFECTS, action="append", default=[], help="plant it in the nodes")
     parser.add_argument("--interval-seconds", type=float, default=0.8, help="mean time between faults")
@@ -161,7 +157,7 @@ def main():
     experiments = create_experiments(options)
     if "volumes" in experiments and not can_mount_volumes():
         parser.error("the cluster `volumes` cannot mount a loop device; run as root, or pass --skip-volumes")
-    required_totals = ["sampled_summaries"] + ["scans"] * ("scans" in experiments or "shard-links" in experiments)
+    required_totals = ["sampled_summaries"]
     required_totals += ["moved_requests"] * ("membership" in experiments and not options.kind)
     if "burst" in experiments and len(experiments["burst"].faults) >= 2 * len(ALL_FAULTS) and not options.kind:
         required_totals += [*OPERATION_TOTALS, "worker_faults"]

@@ -61,7 +61,6 @@ def count_coverage(history):
         faults=sum(not fault["is_part"] for fault in history.faults),
         mid_round_faults=len(mid_round_faults),
         sampled_summaries=sum(_is_sampled(event, history.plans[event["run"]]["job"][3]) for event in summaries),
-        scans=len(history.list_events("shard", "send", "Scanned")),
         delivered_releases=sum(e["state"] == "delivered" for e in history.list_events("client", "release")),
         repeated_releases=len(history.list_events("collector", "release")),
         exports_under_load=len(history.list_events("injector", "export")),

@@ -25,7 +25,7 @@ from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import write_file
-from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config, write_node_config
+from fedmatch.transport.config import NodeConfig, load_node_config, write_node_config
 from tests.faults import gate
 from tests.faults.defects import DEFECTS_FILE_NAME
 from tests.faults.disks import get_mirror_directory
@@ -142,14 +142,6 @@ class RecordedCluster:
         port = self.network.open_relay(name, address.name, urlsplit(address.url).port)
         self._added_urls[name][address.name] = f"https://127.0.0.1:{port}"
         write_file(get_relays_path(directory), msgspec.json.encode(self._added_urls[name]))
-
-    def insert_shard_relays(self):
-        shards = self.list_nodes("shard")
-        for shard in shards:
-            port = self.local._reservations.reserve_port()
-            write_node_config(shard.directory, replace(load_node_config(shard.directory), listen_port=port))
-            for peer in (peer for peer in shards if peer is not shard):
-                self._add_relay(peer.name, peer.directory, ServerAddress(shard.name, f"https://127.0.0.1:{port}"))
 
     def mount_volumes(self):
         """Give each server one volume, and each site a second one for its mirror."""

@@ -113,19 +113,6 @@ def encode_cell_indices():
     compute_step, EncodedModel._compute_step = EncodedModel._compute_step, compute_leaking_step
 
 
-def rescan_without_prices():
-    """Omit the prices when the lead takes over from a lost scan shard."""
-    from fedmatch.shard.scans import RemoteScanPool
-
-    def run_defective_tasks(pool, tasks, run_locally):
-        shard_count, results = len(pool._usable_shards), run_tasks(pool, tasks, run_locally)
-        if len(pool._usable_shards) == shard_count:
-            return results
-        return [run_locally(task | {"prices": np.zeros_like(task["prices"])}) for task in tasks]
-
-    run_tasks, RemoteScanPool.run_tasks = RemoteScanPool.run_tasks, run_defective_tasks
-
-
 DEFECTS = {
     "ignore-cancellations": (ignore_cancellations, ("server",)),
     "confirm-without-site": (confirm_without_site, ("server",)),
@@ -135,7 +122,6 @@ DEFECTS = {
     "skip-result-flushes": (skip_result_flushes, ("site",)),
     "ignore-full-volumes": (ignore_full_volumes, ("site",)),
     "encode-cell-indices": (encode_cell_indices, ("site",)),
-    "rescan-without-prices": (rescan_without_prices, ("shard",)),
 }
 """The function of each defect, and the roles that it applies to."""
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from tests.faults.cluster import RecordedCluster, list_site_names, start_module
 from tests.faults.collector import collect_audit_log, collect_inventory
 from tests.faults.defects import DEFECTS_FILE_NAME
-from tests.faults.injector import SHARD_LINK_KINDS, VOLUME_KINDS, Injector
+from tests.faults.injector import VOLUME_KINDS, Injector
 from tests.faults.load import create_jobs
 from tests.faults.record import RecordWriter
 from tests.faults.worker_faults import SITES_WITH_WORKERS, WORKER_FAULTS, set_worker_count
@@ -83,8 +83,6 @@ def run_experiment(experiment, directory):
             (node.directory / DEFECTS_FILE_NAME).write_text(" ".join(experiment.defects))
         for name in SITES_WITH_WORKERS if WORKER_FAULTS.keys() & dict(experiment.faults) else ():
             set_worker_count(cluster.nodes[name], 2)
-        if not set(SHARD_LINK_KINDS).isdisjoint(experiment.faults):
-            cluster.insert_shard_relays()
         if not set(VOLUME_KINDS).isdisjoint(experiment.faults):
             cluster.mount_volumes()
         cluster.prepare_synthetic_sites(experiment.cell_count)

@@ -18,7 +18,7 @@ from tests.faults.fault_model import FaultModel
 from tests.faults.file_datasets import prepare_file_dataset
 from tests.faults.gate import list_held_messages
 from tests.faults.membership_faults import MEMBERSHIP_FAULTS, MEMBERSHIP_SCENARIOS, copy_membership_if_needed
-from tests.faults.node_faults import NODE_FAULTS, SHARD_LINK_FAULTS, Fault
+from tests.faults.node_faults import NODE_FAULTS, Fault
 from tests.faults.researcher import Researcher
 from tests.faults.scenarios import SCENARIOS, Scenario
 from tests.faults.steward import Steward
@@ -34,14 +34,11 @@ def _list_kinds(node_faults, scenarios):
 
 
 ALL_FAULTS = _list_kinds(NODE_FAULTS | STORAGE_FAULTS | WORKER_FAULTS, SCENARIOS)
-"""Those that keep the membership, may overlap, and need neither volumes nor relays between shards."""
+"""Those that keep the membership, may overlap, and need no volumes."""
 MEMBERSHIP_CHANGES = tuple((kind, "server") for kind in MEMBERSHIP_FAULTS | MEMBERSHIP_SCENARIOS)
 CATCH_UP_KINDS = _list_kinds({}, CATCH_UP_SCENARIOS)
 VOLUME_KINDS = _list_kinds(VOLUME_FAULTS, VOLUME_SCENARIOS)
-SHARD_LINK_KINDS = _list_kinds(SHARD_LINK_FAULTS, ())
-_SINGLE_NODE_FAULTS = (
-    NODE_FAULTS | STORAGE_FAULTS | WORKER_FAULTS | MEMBERSHIP_FAULTS | VOLUME_FAULTS | SHARD_LINK_FAULTS
-)
+_SINGLE_NODE_FAULTS = NODE_FAULTS | STORAGE_FAULTS | WORKER_FAULTS | MEMBERSHIP_FAULTS | VOLUME_FAULTS
 _SCENARIOS = SCENARIOS | MEMBERSHIP_SCENARIOS | CATCH_UP_SCENARIOS | VOLUME_SCENARIOS
 STALL_FAULTS = (
     ("hung-solver", "shard"),
@@ -54,7 +51,7 @@ _MAX_CONCURRENT_FAULTS = 5
 _TARGET_TIMEOUT_SECONDS = 20.0
 _REFERENCE_TIMEOUT_SECONDS = 240.0
 _EXPORT_INTERVAL_SECONDS = 2.0
-_ROUND_MESSAGE = re.compile(rb'"time":([0-9.]+),[^\n]*"type":"(?:Step|Solve|Scan)"')
+_ROUND_MESSAGE = re.compile(rb'"time":([0-9.]+),[^\n]*"type":"(?:Step|Solve)"')
 
 
 def is_in_round(node):

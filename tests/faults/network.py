@@ -6,8 +6,6 @@ import threading
 from collections import Counter
 from contextlib import contextmanager, suppress
 
-from msgspec.structs import replace
-
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.membership import MembershipStore
 
@@ -29,20 +27,6 @@ def use_relays(directory):
         set_membership(store, membership)
 
     MembershipStore._set_membership = set_relayed_membership
-
-
-def use_shard_relays(directory):
-    """Make this shard reach the other shards through its relays, if it has any."""
-    from fedmatch.shard.scans import RemoteScanPool
-
-    initialize_pool, path = RemoteScanPool.__init__, get_relays_path(directory.absolute())
-    urls = json.loads(path.read_text()) if path.exists() else {}
-
-    def initialize_relayed_pool(pool, directory, addresses, timeout_seconds):
-        addresses = [replace(address, url=urls.get(address.name, address.url)) for address in addresses]
-        initialize_pool(pool, directory, addresses, timeout_seconds)
-
-    RemoteScanPool.__init__ = initialize_relayed_pool
 
 
 class Network:

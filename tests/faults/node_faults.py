@@ -94,17 +94,6 @@ def partition_node(fault):
         time.sleep(fault.draw_outage_seconds())
 
 
-def partition_shards(fault):
-    """Cut one or both directions between the shard and some others. All of them still reach the servers."""
-    name, generator = fault.node.name, fault.generator
-    peers = [node.name for node in fault.cluster.list_nodes("shard") if node is not fault.node]
-    outbound = [(name, peer) for peer in generator.sample(peers, generator.randint(1, len(peers)))]
-    inbound = [link[::-1] for link in outbound]
-    directions = generator.choice([outbound, inbound, outbound + inbound])
-    with fault.cluster.network.block_directions(directions), fault.record_period():
-        time.sleep(fault.draw_outage_seconds())
-
-
 def fill_disk(fault):
     with fault.node.limit_file_size(fault.generator.choice([0, 4096])), fault.record_period():
         time.sleep(fault.draw_outage_seconds())
@@ -207,4 +196,3 @@ NODE_FAULTS = {
     "killed-export": (kill_export, ("site",)),
 }
 """The function of each kind, and the roles that it applies to."""
-SHARD_LINK_FAULTS = {"partition-between-shards": (partition_shards, ("shard",))}

@@ -5,8 +5,8 @@ Each fault lasts while the node directory has a file of its name:
 | File | Effect | The file's content |
 |---|---|---|
 | frozen-volume | Every write below a directory blocks its thread, as under fsfreeze | The directory |
-| hung-solver | Every solve and scan blocks its thread; heartbeats continue | `sleep`, or `spin` to use the CPU |
-| out-of-memory | Every solve and scan raises MemoryError | |
+| hung-solver | Every solve blocks its thread; heartbeats continue | `sleep`, or `spin` to use the CPU |
+| out-of-memory | Every solve raises MemoryError | |
 """
 
 import functools
@@ -19,7 +19,6 @@ from pathlib import Path
 from fedmatch.transport.connection import Connection
 from tests.faults import recorder
 from tests.faults.defects import plant_defects
-from tests.faults.network import use_shard_relays
 
 _POLL_SECONDS = 0.02
 _WRITE_EVENTS = ("os.mkdir", "os.remove", "os.rename", "os.rmdir", "os.link", "os.truncate", "shutil.rmtree")
@@ -70,7 +69,6 @@ def install_volume_fault(directory, writer):
 
 
 def install_solver_faults(directory, writer):
-    from fedmatch.assignment.tasks import ScanWorker
     from fedmatch.method.shard import lead
 
     is_serving, serve = False, Connection.serve
@@ -95,13 +93,12 @@ def install_solver_faults(directory, writer):
         return call_with_faults
 
     Connection.serve = serve_connection
-    lead.solve_round, ScanWorker.run_task = wrap_function(lead.solve_round), wrap_function(ScanWorker.run_task)
+    lead.solve_round = wrap_function(lead.solve_round)
 
 
 def install_faults(directory, role, writer):
     if role == "shard":
         install_solver_faults(directory, writer)
-        use_shard_relays(directory)
     else:
         install_volume_fault(directory, writer)
     plant_defects(directory, role)

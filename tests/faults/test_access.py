@@ -91,12 +91,12 @@ def list_forged_requests(cluster, directories):
 
 
 def test_each_endpoint_refuses_the_other_roles(cluster, directories, held_run_id):
-    server_url, shard = get_server_address(cluster).url, cluster.nodes["shard-1"]
-    shard_port = next(c.laddr.port for c in psutil.Process(shard.process.pid).net_connections() if not c.raddr)
+    connections = psutil.Process(cluster.nodes["shard-1"].process.pid).net_connections()
+    assert connections and all(connection.raddr for connection in connections), "a shard opens no port"
+    server_url = get_server_address(cluster).url
     endpoints = [
         (server_url + messages.SITE_PATH, SERVER, "site"),
         (server_url + messages.SHARD_PATH, SERVER, "shard"),
-        (f"https://127.0.0.1:{shard_port}{messages.SCAN_PATH}", Identity("shard-1", "shard"), "shard"),
     ]
 
     async def open_link(directory, url, identity):

@@ -56,7 +56,7 @@ def create_pool(deadline_seconds=120.0):
 
 
 def start_solve(pool, message=SOLVE, context=None):
-    return asyncio.create_task(pool.solve_round(message, context or SolveContext("researcher"), 1))
+    return asyncio.create_task(pool.solve_round(message, context or SolveContext("researcher")))
 
 
 def run_scenario(scenario):
@@ -81,13 +81,11 @@ def test_silent_lead_keeps_its_solve_while_another_shard_starts_it():
     run_scenario(scenario)
 
 
-def test_hung_lead_frees_its_scan_shards_and_one_of_them_solves():
+def test_solve_of_a_hung_lead_and_later_ones_go_to_another_shard():
     async def scenario():
         pool = create_pool(deadline_seconds=0.2)
         hung, other = await attach_shard(pool, "hung"), await attach_shard(pool, "other", SOLVED)
-        summaries = dict.fromkeys(("protein", "rna"), bytes(shards._MIN_SHARED_SUMMARY_BYTES))
-        assert await start_solve(pool, messages.Solve(POSITION, 1, Parameters(), (), summaries)) is SOLVED
-        assert [address.name for address in hung.requests[0].scan_shards] == ["other"]
+        assert await start_solve(pool) is SOLVED
         assert await start_solve(pool) is SOLVED
         assert (len(hung.requests), len(other.requests)) == (1, 2)
 

@@ -1,6 +1,5 @@
 """Alternating forward and reverse auction passes on cached candidates."""
 
-from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
@@ -11,10 +10,8 @@ from fedmatch.assignment.duplicates import place_class_bids
 from fedmatch.assignment.pruning import ScanSettings
 from fedmatch.assignment.scan import Scanner, create_request
 from fedmatch.assignment.state import Side, build_heaps, equalize_duals
-from fedmatch.assignment.tasks import ScanPool, share_problem
 from fedmatch.assignment.tiles import BLOCK_SIZE
 
-_MIN_POOL_PAIRS = 300_000_000  # A smaller problem is solved before other processes could load it.
 _MIN_OFFERED_DISCOUNT = 16_000
 _MAX_REFRESHED_BLOCKS = 16
 
@@ -32,14 +29,9 @@ class PassSettings(NamedTuple):
 class Auction:
     """One problem or its subsample. `left` is the smaller side, and neither side is empty."""
 
-    def __init__(self, left: Array, right: Array, threshold: int, pool: ScanPool | None = None) -> None:
-        if pool is not None and pool.worker_count > 1 and len(left) * len(right) >= _MIN_POOL_PAIRS:
-            with ThreadPoolExecutor(2) as executor:  # The pool waits for both indexes.
-                rows, columns = executor.map(Side, (left, right), (0, 1))
-            self._scanners = share_problem(pool, (rows.layout, columns.layout), (rows.index, columns.index))
-        else:
-            rows, columns = Side(left, 0), Side(right, 1)
-            self._scanners = [Scanner(rows.index, columns.index), Scanner(columns.index, rows.index)]
+    def __init__(self, left: Array, right: Array, threshold: int) -> None:
+        rows, columns = Side(left, 0), Side(right, 1)
+        self._scanners = [Scanner(rows.index, columns.index), Scanner(columns.index, rows.index)]
         self.rows, self.columns, self.threshold = rows, columns, threshold
 
     def _scan_candidates(

@@ -9,7 +9,6 @@ from fedmatch.arrays import Array
 from fedmatch.assignment import schedule
 from fedmatch.assignment.auction import Auction
 from fedmatch.assignment.refinement import center_prices, complete_matching, compute_pair_dots, rank_dots
-from fedmatch.assignment.tasks import ScanPool
 from fedmatch.assignment.tiles import compute_dense_maxima
 from fedmatch.numerics.kernels import compile_kernel
 from fedmatch.numerics.vectors import freeze_array
@@ -115,7 +114,7 @@ def _run_until_certified(auction: Auction, threshold: int) -> Assignment:
     raise RuntimeError(f"the mean duality gap is {result.mean_gap:.3g} after exact passes; expected {GAP_TOLERANCE}")
 
 
-def solve_assignment(left: Array, right: Array, threshold: int, *, pool: ScanPool | None = None) -> Assignment:
+def solve_assignment(left: Array, right: Array, threshold: int) -> Assignment:
     """Maximise `sum(left[i] @ right[j] - threshold)` over one-to-one pairs, with a `mean_gap` of `GAP_TOLERANCE`.
 
     Zero vectors stay unmatched. The result is a pure function of `left`, `right` and `threshold`.
@@ -133,7 +132,7 @@ def solve_assignment(left: Array, right: Array, threshold: int, *, pool: ScanPoo
     # All thresholds below every dot product have the same optimum, which matches the whole smaller side.
     limited_threshold = max(threshold, -max_dot - _FULL_MATCHING_MARGIN)
     vectors = [sides[side].take(indices[side], axis=0) for side in (smaller, larger)]
-    auction = Auction(vectors[0], vectors[1], limited_threshold, pool)
+    auction = Auction(vectors[0], vectors[1], limited_threshold)
     result = _run_until_certified(auction, threshold)
     for index, side, entries, side_duals in (
         (smaller, auction.rows, result.rows, result.row_duals),

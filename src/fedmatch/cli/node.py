@@ -35,9 +35,8 @@ def create_node(
         Path | None, typer.Option("--mirror", help="Site: a directory on a second disk. Default: DIRECTORY/mirror.")
     ] = None,
     proxy: Annotated[str | None, typer.Option(help="An HTTP proxy, as http://HOST:PORT.")] = None,
-    listen_host: Annotated[str, typer.Option(help="Server or shard: the address to listen on.")] = "127.0.0.1",
-    port: Annotated[int, typer.Option(min=0, max=65535, help="Server (required) or shard: the port.")] = 0,
-    advertise_host: Annotated[str | None, typer.Option(help="Shard: the host at which other shards reach it.")] = None,
+    listen_host: Annotated[str, typer.Option(help="Server: the address to listen on.")] = "127.0.0.1",
+    port: Annotated[int, typer.Option(min=0, max=65535, help="Server (required): the port.")] = 0,
 ) -> None:
     """Create a node's directory: node.toml, a private key, a signing request and, for a site, a closed policy."""
     from fedmatch.site.governance.policy import POLICY_TEMPLATE
@@ -56,7 +55,6 @@ def create_node(
         servers=tuple(map(parse_server, servers or ())),
         listen_host=listen_host,
         listen_port=port,
-        advertise_host=advertise_host,
         mirror_directory=mirror if role == "site" else None,
         proxy=proxy,
     )

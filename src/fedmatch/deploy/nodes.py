@@ -30,7 +30,7 @@ class Node(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     role: ProcessRole
     host: Host
     port: _Port = 0
-    """A server needs a fixed port. With 0, a shard takes any free one. Sites open none."""
+    """A server needs a fixed port. Sites and shards open none."""
     metrics_port: _Port | None = None
     has_own_key: bool = False
     """Whether the node's owner creates its key and has it signed, as a hospital should."""
@@ -69,11 +69,11 @@ def create_nodes(directory: Path, nodes: Sequence[Node], defaults: NodeConfig) -
         create_directory(node_directory)
         identity = Identity(node.name, node.role)
         update_certificate_files(authority_directory, node_directory, identity, can_issue=not node.has_own_key)
-        fields: dict[str, object] = {"listen_port": node.port, "advertise_host": node.host}
+        fields: dict[str, object] = {}
         if node.role == "site":
             fields = {"servers": tuple(servers.values()), "mirror_directory": "mirror"}
         elif node.role == "server":
-            fields["sites"] = sites
+            fields = {"listen_port": node.port, "sites": sites}
         else:
             # Home servers rotate, which balances the shards; the fallback order spreads those of a lost server.
             home = list(servers)[shard_count % len(servers)]

@@ -29,7 +29,7 @@ from fedmatch.protocol.versions import compute_digest
 MAX_MESSAGE_BYTES = 128 << 20
 MAX_STEP_COUNT = 16
 PAGE_RECORD_COUNT = 200
-SITE_PATH, SHARD_PATH, SCAN_PATH = "/v1/site", "/v1/shard", "/v1/scan"
+SITE_PATH, SHARD_PATH = "/v1/site", "/v1/shard"
 RECORD_PATH = "/v1/record"
 """A site's command posts `GetRecord` there, for a run of that site."""
 WITHDRAWALS_PATH = "/v1/withdrawals"
@@ -475,6 +475,7 @@ class ShardStatus(Message, frozen=True):
     """Sent on connect and on every change."""
 
     url: str
+    """Empty. A server of 0.4.0 requires the field to read the versions."""
     algorithm_version: int
     protocol_version: int
     is_home: bool = True
@@ -488,18 +489,12 @@ class AttachToServer(Message, frozen=True):
     server: Name
 
 
-class ShardAddress(msgspec.Struct, frozen=True):
-    name: Name
-    url: str
-
-
 class Solve(Message, frozen=True):
     position: Position
     algorithm_version: int
     parameters: Parameters
     previous_reports: tuple[RoundReport, ...]
     summaries: dict[Side, bytes]
-    scan_shards: tuple[ShardAddress, ...] = ()
     timeout_seconds: float = math.inf
     """A shard whose solver runs for longer restarts."""
 
@@ -530,23 +525,6 @@ class Aligned(Message, frozen=True):
     alignments: dict[str, bytes]
 
 
-class LoadProblem(Message, frozen=True):
-    problem: bytes
-    timeout_seconds: float = math.inf
-    """That of the lead's solve. It also applies to each scan of this problem."""
-
-
-class Scan(Message, frozen=True):
-    problem_digest: Digest
-    task: bytes
-
-
-class Scanned(Message, frozen=True):
-    problem_digest: Digest
-    task_digest: Digest
-    result: bytes
-
-
 RunMessage = Open | Step | Accept | Finish | Merge
 RunReply = Opened | StepOutput | Accepted | Finished | Merged | Rejected
 ReleaseMessage = GetReleaseKey | ComputeRelease | Release
@@ -560,5 +538,3 @@ ServerToSite = RunMessage | ReleaseMessage | _AtlasToSite | Close | _Replication
 SiteToServer = RunReply | ReleaseReply | _AtlasToServer | _Replication | Catalog | SiteStatus
 ServerToShard = Solve | Align | ServerStatus | Membership | AttachToServer
 ShardToServer = Solved | Aligned | ShardStatus | Membership
-LeadToShard = LoadProblem | Scan
-ShardToLead = Scanned | Rejected

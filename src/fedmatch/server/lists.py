@@ -172,6 +172,6 @@ class ListReader:
         return api.Overview(
             self._scheduler.name,
             tuple(self._get_site(researcher, name) for name in sorted(self._sites.list_active_sites())),
-            tuple(api.ShardInfo(shard.address.name, shard.is_busy, shard.is_home) for shard in shards),
+            tuple(api.ShardInfo(shard.name, shard.is_busy, shard.is_home) for shard in shards),
             is_ledger_available=self._runs.describe_ledger_fault() is None,
         )

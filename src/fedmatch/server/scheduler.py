@@ -162,7 +162,7 @@ class Scheduler:
             raise RejectionError("out_of_sync", describe_missing_pulls(missing))
 
     async def _solve_round(self, run: ActiveRun, message: messages.Solve) -> messages.Solved:
-        return await self.shards.solve_round(message, run.solve_context, self._admission.driver_count)
+        return await self.shards.solve_round(message, run.solve_context)
 
     def _end_driver(self, run: ActiveRun, driver: asyncio.Task[None]) -> None:
         run.driver, run.is_computing, run.stall_time, run.queue_reason = None, False, None, None

@@ -5,9 +5,8 @@ import logging
 import random
 import time
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from itertools import islice
 
 from msgspec.structs import replace
 
@@ -22,10 +21,6 @@ _MAX_SILENCE_SECONDS = 1.2
 """The solve of a shard that is silent for longer also starts on another one, well before the connection times out."""
 _MAX_SHARING_SECONDS = 2.0
 _SILENCE_CHECK_SECONDS = 0.2
-_MAX_SCAN_SHARDS = 3
-"""Seven make a run no faster, and cost more CPU time and memory; see journal/speed-fan-out.md."""
-_MIN_SHARED_SUMMARY_BYTES = 300_000
-"""Smaller solves do not use scan shards, so none is reserved for them."""
 _REFERENCE_SUMMARY_BYTES = 1_000_000
 """Summaries of this size take a few seconds to solve. The timeouts of larger ones grow with the number of pairs."""
 _MIN_TIMEOUT_SECONDS = 60.0
@@ -64,7 +59,7 @@ class _Health:
 @dataclass(eq=False)
 class Shard:
     connection: Connection
-    address: messages.ShardAddress
+    name: str
     health: _Health = field(default_factory=_Health)
     is_home: bool = True
     is_busy_elsewhere: bool = False
@@ -90,7 +85,7 @@ class _Attempt:
 
 
 class ShardPool:
-    """Gives each solve to one lead shard; at low load also to some scan shards.
+    """Gives each solve to one shard, its lead.
 
     A shard that has failed a solve is suspended: it gets work only while no other shard could take it.
     """
@@ -124,7 +119,7 @@ class ShardPool:
                 reason or f"no shard is attached to server {self._server} or another one that both sites reach",
                 seconds,
             )
-        overdue = [(*shard.overdue_solve, shard.address.name) for shard in self.shards.values() if shard.overdue_solve]
+        overdue = [(*shard.overdue_solve, shard.name) for shard in self.shards.values() if shard.overdue_solve]
         for position, start_time, name in overdue:
             if position.run_id == run_id or len(overdue) == len(self.shards):
                 seconds = time.monotonic() - start_time
@@ -170,7 +165,7 @@ class ShardPool:
             return
         name, version = connection.peer.name, messages.NodeVersion(message.protocol_version, message.algorithm_version)
         if version == messages.NODE_VERSION:
-            shard = self.shards.get(connection) or self._attach_shard(connection, message.url)
+            shard = self.shards.get(connection) or self._attach_shard(connection)
             shard.is_home, shard.is_busy_elsewhere = message.is_home, message.is_busy_elsewhere
             self.dispatch_waiters()
         else:
@@ -179,10 +174,10 @@ class ShardPool:
             _LOGGER.error("not using shard %s: %s", name, self._version_errors[connection])
             self._on_change()
 
-    def _attach_shard(self, connection: Connection, url: str) -> Shard:
-        address = messages.ShardAddress(connection.peer.name, url)
+    def _attach_shard(self, connection: Connection) -> Shard:
+        name = connection.peer.name
         first_status = replace(self._server_status, has_other_shard=self.is_ready)
-        self.shards[connection] = Shard(connection, address, self._health.setdefault(address.name, _Health()))
+        self.shards[connection] = Shard(connection, name, self._health.setdefault(name, _Health()))
         connection.notify(first_status)
         self._on_change()
         return self.shards[connection]
@@ -192,13 +187,14 @@ class ShardPool:
         now, groups = time.monotonic(), defaultdict[tuple[bool, bool], list[Shard]](list)
         for shard in self.shards.values():
             if shard.overdue_solve is None:
-                groups[shard.address.name in failed_shards, now < shard.health.suspension_end].append(shard)
+                groups[shard.name in failed_shards, now < shard.health.suspension_end].append(shard)
         return groups[min(groups)] if groups else []
 
     def _select_lead(self, failed_shards: set[str]) -> Shard | None:
         """A solve queues behind that of another server only at a home shard, or if this server has no other one."""
         shards = self._list_best_shards(failed_shards)
-        shard = next(_iterate_free_shards(shards), None)
+        free_shards = (shard for shard in shards if not shard.is_busy and shard.is_responsive)
+        shard = min(free_shards, key=lambda shard: (shard.is_busy_elsewhere, not shard.is_home), default=None)
         if shard and shard.is_busy_elsewhere and not shard.is_home and any(other.is_busy for other in shards):
             return None
         return shard
@@ -223,10 +219,8 @@ class ShardPool:
             else:
                 return
 
-    def _release_shards(self, shards: list[Shard]) -> None:
-        while shards:
-            shard = shards.pop()
-            shard.is_busy, shard.researcher, shard.overdue_solve = False, None, None
+    def _release_shard(self, shard: Shard) -> None:
+        shard.is_busy, shard.researcher, shard.overdue_solve = False, None, None
         self.dispatch_waiters()
 
     async def _acquire_shard(self, attempt: _Attempt) -> Shard:
@@ -238,18 +232,8 @@ class ShardPool:
             if attempt.lead is None:
                 self._waiters.remove(attempt)
             else:
-                self._release_shards([attempt.lead])
+                self._release_shard(attempt.lead)
             raise
-
-    def _reserve_scan_shards(self, message: messages.Solve, run_count: int) -> list[Shard]:
-        if min(map(len, message.summaries.values())) < _MIN_SHARED_SUMMARY_BYTES:
-            return []
-        count = min(_MAX_SCAN_SHARDS, sum(shard.is_home for shard in self.shards.values()) // run_count - 1)
-        free_shards = islice(_iterate_free_shards(self._list_best_shards(set())), max(count, 0))
-        shards = [shard for shard in free_shards if not shard.is_busy_elsewhere]
-        for shard in shards:
-            shard.is_busy = True
-        return shards
 
     def _is_delayed(self, attempt: _Attempt) -> bool:
         """Return whether the lead is silent or overdue, or also works for another server while a shard is idle."""
@@ -260,8 +244,8 @@ class ShardPool:
         other = self._select_lead(attempt.failed_shards)
         return other is not None and not other.is_busy_elsewhere
 
-    async def solve_round(self, message: messages.Solve, context: SolveContext, run_count: int) -> messages.Solved:
-        """Return the solution from any shard. `run_count` runs, this one included, share the shards.
+    async def solve_round(self, message: messages.Solve, context: SolveContext) -> messages.Solved:
+        """Return the solution from any shard.
 
         A silent or overdue lead may only be overloaded, so it keeps its solve while another attempt starts; the first
         reply wins.
@@ -273,10 +257,10 @@ class ShardPool:
             while len(causes) < _MAX_FAILURES and not is_exhausted:
                 if all(map(self._is_delayed, attempts.values())):
                     attempt = _Attempt(context, failed_shards, asyncio.get_running_loop().create_future())
-                    attempts[asyncio.create_task(self._attempt_solve(message, attempt, run_count))] = attempt
+                    attempts[asyncio.create_task(self._attempt_solve(message, attempt))] = attempt
                 done, _ = await asyncio.wait(attempts, timeout=_SILENCE_CHECK_SECONDS, return_when="FIRST_COMPLETED")
                 for task in done:
-                    name = attempts.pop(task).assignment.result().address.name
+                    name = attempts.pop(task).assignment.result().name
                     if isinstance(result := task.result(), messages.Solved):
                         return result
                     failed_shards.add(name)
@@ -284,7 +268,7 @@ class ShardPool:
                     _LOGGER.warning("a solve failed on %s", causes[-1], extra={"run_id": message.position.run_id})
                     # A shard that has disconnected may return repaired, but one that replies with an error would again.
                     is_exhausted = isinstance(result, RemoteError) and all(
-                        shard.address.name in failed_shards for shard in self.shards.values()
+                        shard.name in failed_shards for shard in self.shards.values()
                     )
         finally:
             for task in attempts:
@@ -292,30 +276,26 @@ class ShardPool:
         round_index = message.position.round_index
         raise SolveError("unavailable", f"every solve of round {round_index} has failed, the last on {causes[-1]}")
 
-    async def _attempt_solve(
-        self, message: messages.Solve, attempt: _Attempt, run_count: int
-    ) -> messages.Solved | UnavailableError:
+    async def _attempt_solve(self, message: messages.Solve, attempt: _Attempt) -> messages.Solved | UnavailableError:
         """The lead stays busy until it replies or times out, even if this is cancelled."""
         lead = await self._acquire_shard(attempt)
-        scan_shards = self._reserve_scan_shards(message, run_count)
-        call = asyncio.create_task(self._call_lead(lead, scan_shards, message, attempt.context))
+        call = asyncio.create_task(self._call_lead(lead, message, attempt.context))
         self._calls.add(call)
         call.add_done_callback(self._calls.discard)
         return await asyncio.shield(call)
 
     async def _call_lead(
-        self, lead: Shard, scan_shards: list[Shard], message: messages.Solve, context: SolveContext
+        self, lead: Shard, message: messages.Solve, context: SolveContext
     ) -> messages.Solved | UnavailableError:
         protein_bytes, rna_bytes = map(len, message.summaries.values())
         factor = max(protein_bytes * rna_bytes / _REFERENCE_SUMMARY_BYTES**2, 1) * 2 ** min(context.overdue_count, 10)
         timeout_seconds = factor * max(self._deadline_seconds, _MIN_TIMEOUT_SECONDS)
-        addresses, start_time = tuple(shard.address for shard in scan_shards), time.monotonic()
+        start_time = time.monotonic()
 
         def mark_overdue() -> None:
-            _LOGGER.warning("the solve of shard %s is overdue", lead.address.name)
+            _LOGGER.warning("the solve of shard %s is overdue", lead.name)
             lead.overdue_solve = message.position, start_time
             context.overdue_count += 1
-            self._release_shards(scan_shards)
             self._on_change()
 
         loop = asyncio.get_running_loop()
@@ -324,7 +304,7 @@ class ShardPool:
             loop.call_later(timeout_seconds + _RESTART_SECONDS, lead.connection.close, "the solve has timed out"),
         )
         try:
-            reply = await lead.connection.call(replace(message, scan_shards=addresses, timeout_seconds=timeout_seconds))
+            reply = await lead.connection.call(replace(message, timeout_seconds=timeout_seconds))
             if not isinstance(reply, messages.Solved):
                 raise UnavailableError(f"expected Solved, got {type(reply).__name__}")
             lead.health.failure_count, lead.health.suspension_end = 0, 0.0
@@ -336,13 +316,7 @@ class ShardPool:
         finally:
             for timer in timers:
                 timer.cancel()
-            self._release_shards([lead, *scan_shards])
-
-
-def _iterate_free_shards(shards: list[Shard]) -> Iterator[Shard]:
-    """Yield the shards that have no work of this server: the idle ones first, and among them its home shards."""
-    ranked = sorted((s for s in shards if not s.is_busy), key=lambda s: (s.is_busy_elsewhere, not s.is_home))
-    return (shard for shard in ranked if shard.is_responsive)
+            self._release_shard(lead)
 
 
 def _suspend_shard(shard: Shard, lost_seconds: float) -> None:

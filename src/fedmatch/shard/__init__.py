@@ -1,1 +1,1 @@
-"""The shard process: assignment solves and scans."""
+"""The shard process: the solves of rounds and the alignments of atlases."""

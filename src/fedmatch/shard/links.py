@@ -46,13 +46,12 @@ class ServerLinks:
         self,
         directory: Path,
         config: NodeConfig,
-        url: str,
         solve_round: Callable[[messages.Solve], Awaitable[messages.Solved]],
         align_atlas: Callable[[messages.Align], Awaitable[messages.Aligned]],
     ) -> None:
         self._align_atlas = align_atlas
         self._directory, self._config, self._solve_round = directory, config, solve_round
-        self._status = messages.ShardStatus(url, messages.NODE_VERSION.algorithm, messages.NODE_VERSION.protocol)
+        self._status = messages.ShardStatus("", messages.NODE_VERSION.algorithm, messages.NODE_VERSION.protocol)
         self._members = MembershipStore(directory, config)
         self._is_membership_changed, self._is_status_changed = asyncio.Event(), asyncio.Event()
         self._servers = self._rank_servers()

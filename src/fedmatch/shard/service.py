@@ -3,7 +3,6 @@
 from functools import partial
 from pathlib import Path
 
-from aiohttp import web
 from prometheus_client import Summary
 
 from fedmatch.arrays import decode_arrays, encode_arrays
@@ -15,44 +14,23 @@ from fedmatch.method.shard.lead import solve_round
 from fedmatch.protocol import messages
 from fedmatch.protocol.spec import ALGORITHM_VERSION, SIDES
 from fedmatch.shard.links import ServerLinks
-from fedmatch.shard.scans import RemoteScanPool, ScanSession
 from fedmatch.shard.worker import Worker
 from fedmatch.system import get_default_thread_count
 from fedmatch.transport.config import NodeConfig, load_node_config
-from fedmatch.transport.connection import LinkOptions
-from fedmatch.transport.endpoints import accept, start_listener
 
-_LEAD_LINK = LinkOptions(messages.LeadToShard, messages.MAX_MESSAGE_BYTES)
 _SOLVE_SECONDS = Summary("fedmatch_solve_seconds", "Duration of the solves that this shard has led.")
 
 
 class _Shard:
     def __init__(self, directory: Path, config: NodeConfig) -> None:
         self._directory, self._config = directory, config
-        self._solve_worker, self._scan_worker, self._alignment_worker = Worker(), Worker(), Worker()
+        self._solve_worker, self._alignment_worker = Worker(), Worker()
 
     async def serve(self) -> None:
-        application = web.Application()
-        application.router.add_get(messages.SCAN_PATH, self._accept_lead)
-        config = self._config
-        listener = await start_listener(self._directory, application, config.listen_host, config.listen_port)
-        url = f"https://{config.advertise_host or config.listen_host}:{listener.port}"
-        try:
-            await ServerLinks(self._directory, config, url, self._solve_round, self._align_atlas).serve_continuously()
-        finally:
-            await listener.close()
-
-    async def _accept_lead(self, request: web.Request) -> web.StreamResponse:
-        connection = await accept(request, _LEAD_LINK, "shard")
-        await connection.serve(ScanSession(self._scan_worker).handle_message)
-        return connection.response
+        await ServerLinks(self._directory, self._config, self._solve_round, self._align_atlas).serve_continuously()
 
     async def _solve_round(self, message: messages.Solve) -> messages.Solved:
-        pool = RemoteScanPool(self._directory, message.scan_shards, message.timeout_seconds)
-        try:
-            return await self._solve_worker.execute_call(partial(_solve, message, pool), message.timeout_seconds)
-        finally:
-            pool.close()
+        return await self._solve_worker.execute_call(partial(_solve, message), message.timeout_seconds)
 
     async def _align_atlas(self, message: messages.Align) -> messages.Aligned:
         return await self._alignment_worker.execute_call(partial(_align, message), message.timeout_seconds)
@@ -63,14 +41,12 @@ def _align(message: messages.Align) -> messages.Aligned:
     return messages.Aligned({name: encode_arrays(arrays) for name, arrays in alignments.items()})
 
 
-def _solve(message: messages.Solve, pool: RemoteScanPool) -> messages.Solved:
+def _solve(message: messages.Solve) -> messages.Solved:
     if message.algorithm_version != ALGORITHM_VERSION:
         raise InputError(f"the run has algorithm version {message.algorithm_version}, expected {ALGORITHM_VERSION}")
     with _SOLVE_SECONDS.time():
         protein, rna = (decode_arrays(message.summaries[side]) for side in SIDES)
-        solution = solve_round(
-            message.parameters, message.previous_reports, protein, rna, pool if pool.worker_count > 1 else None
-        )
+        solution = solve_round(message.parameters, message.previous_reports, protein, rna)
     return messages.create_solved(
         message,
         {"protein": encode_arrays(solution.protein_assignment), "rna": encode_arrays(solution.rna_assignment)},

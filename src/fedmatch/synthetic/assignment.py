@@ -1,16 +1,14 @@
-"""Seeded assignment problems, an independent check of a result, and an in-process pool, for tests and benchmarks."""
+"""Seeded assignment problems and an independent check of a result, for tests and benchmarks."""
 
 import hashlib
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 from scipy.optimize import linear_sum_assignment
 
-from fedmatch.arrays import Array, Arrays, decode_arrays, encode_arrays
+from fedmatch.arrays import Array, encode_arrays
 from fedmatch.assignment.solver import GAP_TOLERANCE, UNIT, VECTOR_NORM, Assignment
-from fedmatch.assignment.tasks import ScanWorker
 
 SHARED_INPUT_NAMES = (
     "hard_760x501",
@@ -80,29 +78,3 @@ def compute_optimum(left: Array, right: Array, threshold: int) -> int:
 def compute_digest(result: Assignment) -> str:
     arrays = {name: value for name, value in vars(result).items() if name != "mean_gap"}
     return hashlib.sha256(encode_arrays(arrays)).hexdigest()
-
-
-class ThreadPool:
-    """A `ScanPool` of threads that share one worker. Everything but a scan's first task is encoded as on a link."""
-
-    def __init__(self, worker_count: int) -> None:
-        self.worker_count = worker_count
-        self.round_trip_count = self.sent_bytes = self.received_bytes = 0
-
-    def load_problem(self, problem: Arrays) -> None:
-        data = encode_arrays(problem)
-        self.sent_bytes += len(data) * (self.worker_count - 1)
-        self._worker = ScanWorker(decode_arrays(data))
-
-    def _run_remotely(self, request: bytes) -> bytes:
-        return encode_arrays(self._worker.run_task(decode_arrays(request)))
-
-    def run_tasks(self, tasks: Sequence[Arrays], run_locally: Callable[[Arrays], Arrays]) -> list[Arrays]:
-        requests = [encode_arrays(task) for task in tasks[1:]]
-        with ThreadPoolExecutor(self.worker_count - 1) as executor:
-            pending_replies = executor.map(self._run_remotely, requests)
-            local_reply, replies = run_locally(tasks[0]), list(pending_replies)
-        self.round_trip_count += 1
-        self.sent_bytes += sum(map(len, requests))
-        self.received_bytes += sum(map(len, replies))
-        return [local_reply, *map(decode_arrays, replies)]

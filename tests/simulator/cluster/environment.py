@@ -107,11 +107,9 @@ def _list_replacements(loop, network, databases):
         api: {"get_request_identity": network.get_request_identity},
         transfers: {"get_request_identity": network.get_request_identity},
         shard: {
-            "start_listener": network.start_listener,
             "check_kernels": bool,
             "Worker": lambda: SimpleNamespace(execute_call=lambda solve, _: asyncio.sleep(0.3, solve())),
-            "RemoteScanPool": Mock(),
-            "_solve": lambda message, pool: solve_round(message),
+            "_solve": solve_round,
         },
         site: {
             "DatasetRegistry": _create_registry,

@@ -7,7 +7,6 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.assignment.solver import find_best_dots, solve_assignment
-from fedmatch.assignment.tasks import ScanPool
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.sampling import get_round_sample_size
 from fedmatch.method.wire import encode_values
@@ -72,7 +71,7 @@ def _draw_copies(sample: Sample, count: int, seed: list[int]) -> tuple[Array, Ar
     return rows, copies, -METHOD.capacity_penalty * compute_logarithm(levels / _NOMINAL_LEVEL)
 
 
-def couple_samples(samples: list[Sample], parameters: Parameters, round_index: int, pool: ScanPool | None) -> Coupling:
+def couple_samples(samples: list[Sample], parameters: Parameters, round_index: int) -> Coupling:
     """Solve one assignment between equally many copies of the rows of both `samples`.
 
     Each further copy of a row has a lower bias, logarithmic in its level, which is the Kullback-Leibler penalty of
@@ -98,6 +97,6 @@ def couple_samples(samples: list[Sample], parameters: Parameters, round_index: i
         encode_values(np.clip(values - center, -_MAX_BIAS, _MAX_BIAS), _NORM, np.int16) for values in biases
     )
     left[:, -1] = right[:, -2] = _NORM
-    assignment = solve_assignment(left, right, round(-2 * center * _NORM**2), pool=pool)
+    assignment = solve_assignment(left, right, round(-2 * center * _NORM**2))
     order = assignment.rank_pairs()
     return Coupling((rows[0][assignment.rows[order]], rows[1][assignment.columns[order]]), assignment.mean_gap)

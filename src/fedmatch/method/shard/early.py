@@ -5,7 +5,6 @@ import math
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
-from fedmatch.assignment.tasks import ScanPool
 from fedmatch.lineages.names import FULL_MASK, unpack_masks
 from fedmatch.method.alignment import align_scores
 from fedmatch.method.lineages import get_masks
@@ -68,12 +67,12 @@ def _forward_scores(summaries: list[Arrays], paired_scores: list[Array], assignm
         assignment["correlations"] = encode_values(correlations, FRACTION_SCALE, np.int16)
 
 
-def match_samples(summaries: list[Arrays], parameters: Parameters, round_index: int, pool: ScanPool | None) -> Matching:
+def match_samples(summaries: list[Arrays], parameters: Parameters, round_index: int) -> Matching:
     links = decode_both(summaries, "links", LINK_SCALE)
     scores = [unpack_rows(summary, "score", DIMENSION_COUNT) / SCORE_SCALE for summary in summaries if round_index]
     vectors = _append_lineages(_compute_vectors(summaries, links, scores, round_index), summaries)
     samples = [Sample(values, summary["masses"]) for values, summary in zip(vectors, summaries, strict=True)]
-    rows, mean_gap = couple_samples(samples, parameters, round_index, pool)
+    rows, mean_gap = couple_samples(samples, parameters, round_index)
     agreement = correlate_columns(links[0][rows[0]], links[1][rows[1]])
     metrics: Metrics = {
         "metacell_counts": [len(values) for values in links],

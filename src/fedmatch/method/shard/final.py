@@ -4,7 +4,6 @@ import numpy as np
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.assignment.solver import UNIT, VECTOR_NORM, Assignment, find_best_dots, solve_assignment
-from fedmatch.assignment.tasks import ScanPool
 from fedmatch.errors import InputError
 from fedmatch.lineages.names import FULL_MASK, encode_lineages
 from fedmatch.lineages.overlap import Overlap
@@ -37,7 +36,7 @@ _REPORTED_LINK_COUNT = 3
 _DOUBT_WIDTH = 0.05
 
 
-def _assign_rows(protein: Array, rna: Array, pool: ScanPool | None) -> Assignment:
+def _assign_rows(protein: Array, rna: Array) -> Assignment:
     """Pair the nonzero rows of two int8 embeddings."""
     protein, rna = (
         encode_values(normalize_rows(values.astype(np.float32)), VECTOR_NORM, np.int16) for values in (protein, rna)
@@ -45,7 +44,7 @@ def _assign_rows(protein: Array, rna: Array, pool: ScanPool | None) -> Assignmen
     best_dots = find_best_dots(protein[protein.any(axis=1)][:_THRESHOLD_SAMPLE_SIZE], rna)
     median_dot = float(np.median(best_dots)) if len(best_dots) else 0.0
     threshold = round(max(0.0, UNIT - _THRESHOLD_FACTOR * max(UNIT - median_dot, 0.01 * UNIT)))
-    return solve_assignment(protein, rna, threshold, pool=pool)
+    return solve_assignment(protein, rna, threshold)
 
 
 def _measure_doubt(support: Array, is_matched: Array, limits: Array) -> float:
@@ -77,7 +76,7 @@ def _describe_populations(own: Populations, partner: Populations, agreement: Arr
     }
 
 
-def match_all_metacells(summaries: list[Arrays], overlap: Overlap, pool: ScanPool | None) -> Matching:
+def match_all_metacells(summaries: list[Arrays], overlap: Overlap) -> Matching:
     agreement = decode_values(summaries[0]["link_agreement"], FRACTION_SCALE)
     populations, directions = zip(*(_decode_summary(summary, len(agreement)) for summary in summaries), strict=True)
     metrics: Metrics = {
@@ -108,7 +107,7 @@ def match_all_metacells(summaries: list[Arrays], overlap: Overlap, pool: ScanPoo
         }
         metrics |= {f"{side}_population_{name}": values for name, values in description.items()}
 
-    assignment = _assign_rows(vectors[0], vectors[1], pool)
+    assignment = _assign_rows(vectors[0], vectors[1])
     order = assignment.rank_pairs()
     slots = assignment.rows[order], assignment.columns[order]
     pivot_count = round(_PIVOT_FRACTION * len(order))

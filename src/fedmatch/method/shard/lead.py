@@ -7,7 +7,6 @@ import numpy as np
 
 from fedmatch.arrays import Arrays
 from fedmatch.assignment.solver import MAX_SIZE
-from fedmatch.assignment.tasks import ScanPool
 from fedmatch.errors import InputError
 from fedmatch.lineages.overlap import OVERLAP_METRICS, read_overlap
 from fedmatch.method.schema import FINAL_ROUND_INDEX, check_message, get_schemas
@@ -35,7 +34,6 @@ def solve_round(
     previous_reports: Sequence[RoundReport],
     protein_summary: Arrays,
     rna_summary: Arrays,
-    pool: ScanPool | None = None,
 ) -> RoundSolution:
     """Match the two summaries of round `len(previous_reports)`."""
     round_index, summaries = len(previous_reports), [protein_summary, rna_summary]
@@ -53,10 +51,7 @@ def solve_round(
     else:
         link_test = LinkTest(*(value for name in _LINK_TEST_METRICS for value in first_metrics[name]))
     is_last = round_index == FINAL_ROUND_INDEX
-    if is_last:
-        matching = match_all_metacells(summaries, overlap, pool)
-    else:
-        matching = match_samples(summaries, parameters, round_index, pool)
+    matching = match_all_metacells(summaries, overlap) if is_last else match_samples(summaries, parameters, round_index)
     evidence = overlap, link_test, matching.pair_count, matching.doubtful_shares
     verdict = decide_verdict(*evidence, parameters.accept_inconclusive)
 

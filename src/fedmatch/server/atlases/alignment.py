@@ -105,6 +105,6 @@ class AlignmentCoordinator:
         except TimeoutError:
             reply = None
         if not isinstance(reply, messages.Aligned) or reply.alignments.keys() != summaries.keys():
-            raise UnavailableError(f"shard {shard.address.name} has not returned the alignment")
+            raise UnavailableError(f"shard {shard.name} has not returned the alignment")
         state.result = AtlasAlignment(digest, reply.alignments)
         state.summaries.clear()
