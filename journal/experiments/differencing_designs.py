@@ -12,12 +12,12 @@ from scipy.sparse import csr_array, csr_matrix
 from sharing_records import create_record
 
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.preparation.pooling import pool_features
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.errors import InputError
 from fedmatch.synthetic.sites import SyntheticSite
 from fedmatch.synthetic.writer import write_site
+from tests.datasets.preparation.fixtures import pool_features
 
 GENE_COUNT = 98
 

@@ -13,21 +13,21 @@ from types import SimpleNamespace
 import anndata
 import numpy as np
 import pandas as pd
+from fedmatch.results.receiver import create_receiver_cells
 
 from benchmarks import DATA_DIRECTORY
 from benchmarks.accuracy.datasets import STATED_SCALES, list_declared_lineages
 from benchmarks.accuracy.inputs import read_labels
 from benchmarks.accuracy.runs import match_datasets
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.preparation.pooling import pool_features
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.links.resolve import read_links, resolve_links
 from fedmatch.protocol.spec import SIDES, Parameters, Spec
 from fedmatch.releases import genes
 from fedmatch.releases.interfaces import ReceivedRelease, ReleasedFields
-from fedmatch.results.receiver import create_receiver_cells
 from fedmatch.results.stored import StoredResult
+from tests.datasets.preparation.fixtures import pool_features
 
 
 def impute_all_genes(name, tables, floor, directory):

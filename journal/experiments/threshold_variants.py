@@ -6,8 +6,8 @@ from pathlib import Path
 
 import numpy as np
 
-from fedmatch.datasets.preparation.pooling import pool_features
 from fedmatch.datasets.sources.formats import open_source
+from tests.datasets.preparation.fixtures import pool_features
 from tests.privacy.cohorts import create_rna_cells, get_donors, get_expression
 from tests.privacy.figures import correlate
 from tests.privacy.test_threshold_limits import GENES, count_types, get_shared_means, prepare_cells

@@ -7,10 +7,9 @@ import numpy as np
 import pytest
 
 from fedmatch.datasets.floors import MAX_SHIFTED_BACKGROUND
-from fedmatch.datasets.preparation.pooling import pool_features
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.errors import InputError
-from tests.datasets.preparation.fixtures import generate_counts, get_members, prepare_file, write_matrix
+from tests.datasets.preparation.fixtures import generate_counts, get_members, pool_features, prepare_file, write_matrix
 
 CELL_COUNT, GENE_COUNT, DONOR_COUNT = 3000, 300, 8
 COUNTS, TYPES = generate_counts(CELL_COUNT, GENE_COUNT)

@@ -6,8 +6,11 @@ import anndata
 import numpy as np
 import pandas as pd
 
+from fedmatch.datasets.floors import PooledFeatures
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
+from fedmatch.datasets.preparation.released_means import map_pooled_features
+from fedmatch.datasets.preparation.workers import Workers
 
 TYPE_COUNT = 5
 LINKABLE_GENES = ["CD4", "CD8A", "CD14", "CD19"]
@@ -57,3 +60,8 @@ def cap_values(values):
 def compute_purity(dataset, labels):
     """Return the mean share of a cell's meta-cell that has the cell's label."""
     return sum(np.square(np.bincount(labels[rows])).sum() / len(rows) for rows in get_members(dataset)) / len(labels)
+
+
+def pool_features(dataset, source, feature_indices, thread_count=1):
+    features = map_pooled_features(lambda feature: feature, dataset, source, feature_indices, Workers(thread_count))
+    return PooledFeatures(*map(np.concatenate, zip(*features, strict=True)))

@@ -6,12 +6,17 @@ import pytest
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.noise import DonorNoise
-from fedmatch.datasets.preparation.pooling import pool_features
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.synthetic.sites import describe_pair
 from fedmatch.synthetic.writer import write_site
-from tests.datasets.preparation.fixtures import cap_values, generate_counts, get_feature_names, write_matrix
+from tests.datasets.preparation.fixtures import (
+    cap_values,
+    generate_counts,
+    get_feature_names,
+    pool_features,
+    write_matrix,
+)
 from tests.datasets.preparation.test_pooling import DONORS, generate_values, prepare_values
 
 

@@ -1,7 +1,6 @@
 import numpy as np
 import pytest
 
-from fedmatch.datasets.preparation.pooling import pool_features
 from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.datasets.sources.formats import open_source
 from tests.datasets.preparation.fixtures import (
@@ -9,6 +8,7 @@ from tests.datasets.preparation.fixtures import (
     cap_values,
     generate_counts,
     get_members,
+    pool_features,
     prepare_file,
     write_matrix,
 )
@@ -88,8 +88,9 @@ def test_components_of_a_panel_hold_only_pooled_values(tmp_path):
 @pytest.mark.parametrize("min_donor_count", [1, 3])
 def test_any_selection_of_features_gets_the_linkable_values(tmp_path, monkeypatch, min_donor_count):
     values = generate_values(300)
-    dataset = prepare_values(tmp_path, values, "rna", min_metacell_donors=min_donor_count)
     monkeypatch.setattr("fedmatch.datasets.preparation.pooling._MAX_TOTALS_BYTES", 30_000)
+    dataset = prepare_values(tmp_path, values, "rna", min_metacell_donors=min_donor_count)
+    monkeypatch.setattr("fedmatch.datasets.preparation.transposition._MAX_FILE_BYTES", 30_000)
     with open_source(dataset.source_path, "rna") as source:
         actual = pool_features(dataset, source, np.array([3, 77, 0]), thread_count=2).values
     actual, expected = actual[[0, 2]], dataset.linkable_values[[3, 0], : dataset.shared_metacell_count]

@@ -17,7 +17,7 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.blocks import Block, compute_offsets
 from fedmatch.numerics.clustering import cluster_rows
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.kernels import compile_inlined, compile_kernel
 from fedmatch.numerics.vectors import compute_mean
 
 CLUSTER_COUNT = 16
@@ -86,17 +86,21 @@ def create_strata(noise: DonorNoise, metacells: Array) -> Strata:
     return Strata(metacells, indices, composition, cell_counts)
 
 
+@compile_inlined
+def add_capped_value(sums: Array, stratum: int, feature: int, value: float, cap: float) -> None:
+    capped = 0.0 if np.isnan(cap) else np.float64(min(value, cap))
+    sums[stratum, feature, 0] += capped
+    sums[stratum, feature, 1] += capped * capped
+
+
 @compile_kernel
 def _add_capped_block(block: Block, metacells: Array, strata: Array, caps: Array, sums: Array) -> None:
     for row in range(len(metacells)):
         if metacells[row] >= 0:
-            row_caps, row_sums = caps[metacells[row]], sums[strata[row]]
+            row_caps, stratum = caps[metacells[row]], strata[row]
             for entry in range(block.offsets[row], block.offsets[row + 1]):
                 feature = np.uint32(block.features[entry])
-                if not np.isnan(row_caps[feature]):
-                    value = np.float64(min(block.values[entry], row_caps[feature]))
-                    row_sums[feature, 0] += value
-                    row_sums[feature, 1] += value * value
+                add_capped_value(sums, stratum, int(feature), block.values[entry], row_caps[feature])
 
 
 def sum_strata(strata: Strata, blocks: Iterator[tuple[slice, Block]], caps: Array) -> Array:
@@ -169,8 +173,10 @@ def compute_noise(strata: Strata, sums: Array, pools: Array, background: float, 
     offsets = _compute_offsets(strata.cell_counts, np.maximum(means - background, 0), variances, deviations, normals)
     terms, additions = (offsets.reshape(-1, 1) - deviations).ravel(), np.zeros(len(pools))
     for metacell in range(len(pools)):
-        for entry in range(row_offsets[metacell], row_offsets[metacell + 1]):
-            additions[metacell] += sizes[entry] * terms[np.uint32(indices[entry])]
+        addition = 0.0
+        for entry in range(np.uint64(row_offsets[metacell]), np.uint64(row_offsets[metacell + 1])):
+            addition += sizes[entry] * terms[np.uint32(indices[entry])]
+        additions[metacell] = addition
     return additions
 
 
@@ -191,16 +197,25 @@ def restore_scale(noisy_means: Array, means: Array, background: float) -> Array:
     return noisy_means + (factor - 1) * noisy_signals
 
 
+@compile_kernel
+def _compute_power(values: Array) -> float:
+    """Return `compute_mean(np.square(values))`."""
+    total = 0.0
+    for value in values:
+        total += float(np.float32(value * value))
+    return float(np.float64(np.float32(total / len(values))))
+
+
 def select_draw(draws: Iterable[Array], means: Array, background: float) -> Array:
     """Return the first of the noisy `draws` of `means` whose error is within the limit, or else the closest one.
 
     The limit is `_MAX_RELATIVE_ERROR` times the signal, both as root mean squares. With few donors, a draw can erase a
     feature. Clipping it would let two datasets be solved for `means`. See journal/bugs/noise-erases-gene.md.
     """
-    signal_power = compute_mean(np.square(np.maximum(means - background, 0)))
+    signal_power = _compute_power(np.maximum(means - background, 0))
     rejected = []
     for draw in draws:
-        error_power = compute_mean(np.square(draw - means))
+        error_power = _compute_power(draw - means)
         if error_power <= _MAX_RELATIVE_ERROR * _MAX_RELATIVE_ERROR * signal_power:
             return draw
         rejected.append((error_power, draw))

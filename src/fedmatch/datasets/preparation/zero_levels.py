@@ -48,6 +48,24 @@ def _find_zero_levels(
     return np.where(is_shifted, np.minimum(minima, highest), np.float32(0))
 
 
+class ZeroLevels:
+    """Like `remove_zero_levels`, for one sparse feature at a time."""
+
+    def __init__(self, donors: Array, is_shared: Array) -> None:
+        self._donors, self._is_shared = donors, is_shared
+        self._shared_codes = np.where(is_shared, donors + 1, 0)
+        self._cell_counts = np.bincount(self._shared_codes)[1:]
+
+    def subtract_levels(self, rows: Array, values: Array) -> Array | None:
+        """Return the value of every input row if the feature with the nonzero `values` in `rows` is shifted."""
+        counts = np.bincount(self._shared_codes[rows], minlength=len(self._cell_counts) + 1)[1:]
+        if values.min(initial=0) == 0 and not ((counts == self._cell_counts) & (counts > 0)).any():
+            return None  # Every donor's minimum is 0.
+        block = Block(np.searchsorted(rows, np.arange(len(self._donors) + 1)), np.zeros(len(rows), np.int32), values)
+        levels = _find_zero_levels(iter([(slice(None), block)]), 1, self._donors, self._is_shared)
+        return (expand_block(block, 1) - levels[self._donors])[:, 0] if levels.any() else None
+
+
 def remove_zero_levels(
     read_blocks: BlockReader, feature_indices: Array, donors: Array, is_shared: Array
 ) -> tuple[BlockReader, Array]:

@@ -5,7 +5,7 @@ The reader is imported on demand, because a cached column needs none.
 
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -29,6 +29,7 @@ from fedmatch.site.storage.source_check import check_source_is_unchanged
 from fedmatch.system import count_cores
 
 _MAX_THREAD_COUNT = 4
+_Result = TypeVar("_Result")
 
 
 def apply_donor_floor(layout: SiteLayout, dataset: PreparedDataset, min_donor_count: int) -> PreparedDataset:
@@ -98,18 +99,18 @@ class DatasetSender:
         return donors
 
     def pool_genes(self, genes: Sequence[str]) -> PooledFeatures:
-        from fedmatch.datasets.preparation.pooling import pool_features
+        features = self.map_pooled_features(lambda feature: feature, genes)
+        return PooledFeatures(*map(np.concatenate, zip(*features, strict=True)))
 
+    def map_pooled_features(self, function: Callable[[PooledFeatures], _Result], names: Sequence[str]) -> list[_Result]:
+        from fedmatch.datasets.preparation.released_means import map_pooled_features
+        from fedmatch.datasets.preparation.workers import Workers
+
+        workers = Workers(min(count_cores(), _MAX_THREAD_COUNT), self._report_progress)
         with open_version_cells(self._layout, self._registration) as source:
-            features, rows = np.unique(find_gene_indices(source.feature_names, genes), return_inverse=True)
-            pooled = pool_features(
-                self._dataset,
-                source,
-                features,
-                thread_count=min(count_cores(), _MAX_THREAD_COUNT),
-                report_progress=self._report_progress,
-            )
-        return PooledFeatures(*(array[rows] for array in pooled))
+            features, rows = np.unique(find_gene_indices(source.feature_names, names), return_inverse=True)
+            results = list(map_pooled_features(function, self._dataset, source, features, workers))
+        return [results[row] for row in rows]
 
     def label_column(self, column: str) -> LabelledColumn:
         """Return the labels of the imported `column`. Every refusal has the reason of `describe_refusal`."""

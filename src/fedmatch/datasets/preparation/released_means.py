@@ -1,0 +1,133 @@
+"""The pool means of any features of a prepared dataset, for a release. The source is read once for all of them."""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import TypeVar
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.floors import MAX_SHIFTED_BACKGROUND, PooledFeatures
+from fedmatch.datasets.preparation.noise import DonorNoise, add_capped_value
+from fedmatch.datasets.preparation.normalization import get_normalization, read_normalized_blocks
+from fedmatch.datasets.preparation.pooling import Membership, Pooler, PoolMeans, create_membership
+from fedmatch.datasets.preparation.pools import Totals, add_value, create_totals
+from fedmatch.datasets.preparation.transposition import Column, ColumnFile, generate_column_files
+from fedmatch.datasets.preparation.workers import Workers
+from fedmatch.datasets.preparation.zero_levels import ZeroLevels
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.datasets.sources.base import CellSource
+from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.linear_algebra import sum_rows
+
+_Result = TypeVar("_Result")
+
+
+@compile_kernel
+def _add_column(column: Column, cells: Array, groups: Array, background: float, totals: Totals, members: Array) -> None:
+    """`cells` has each row's meta-cell and stratum. `members` gets those of the entries, for the second pass."""
+    for entry in range(len(members)):
+        row = np.uint32(column.rows[entry])
+        members[entry, 0], members[entry, 1] = cells[row, 0], cells[row, 1]
+    for entry in range(len(members)):
+        if members[entry, 0] >= 0:
+            group = groups[np.uint32(members[entry, 1])]
+            add_value(totals, members[entry, 0], 0, group, column.values[entry], background)
+
+
+@compile_kernel
+def _add_capped_column(values: Array, members: Array, caps: Array, sums: Array) -> None:
+    for entry in range(len(members)):
+        if members[entry, 0] >= 0:
+            add_capped_value(sums, members[entry, 1], 0, values[entry], caps[np.uint32(members[entry, 0])])
+
+
+def _read_membership(dataset: PreparedDataset, donors: Array | None) -> Membership:
+    noise = None
+    if dataset.metacell_clusters is not None and donors is not None:
+        clusters = dataset.metacell_clusters[:]
+        noise = DonorNoise(dataset.noise_secret, dataset.donor_names, dataset.feature_names, clusters, donors)
+    return create_membership(
+        dataset.find_contributing_metacells(),
+        dataset.cell_order[:],
+        donors,
+        dataset.floors.min_donor_count,
+        dataset.neighbors[: dataset.shared_metacell_count],
+        noise,
+    )._replace(has_strict_floors=dataset.has_strict_floors)
+
+
+class _ColumnPooler:
+    def __init__(self, dataset: PreparedDataset, feature_names: tuple[str, ...]) -> None:
+        self._is_scaled, self._is_identity = dataset.value_scale == "scaled", get_normalization(dataset).is_identity
+        donors = None if dataset.cell_donors is None else dataset.restore_input_order(dataset.cell_donors[:])
+        membership = _read_membership(dataset, donors)
+        self._pooler, is_shared = Pooler(membership), membership.metacells >= 0
+        strata = self._pooler.strata.indices if self._pooler.strata else membership.groups
+        self._cells = np.stack([membership.metacells, strata], axis=1, dtype=np.int32)
+        self._stratum_groups = np.zeros(strata.max() + 1, np.uint32)
+        self._stratum_groups[strata[is_shared]] = membership.groups[is_shared]
+        self._backgrounds = backgrounds = np.zeros(len(dataset.feature_factors), np.float32)
+        if dataset.feature_backgrounds is not None:
+            backgrounds[:] = dataset.feature_backgrounds
+        # The links have the means of the other features, and a feature must have only one set of means.
+        self._is_candidate = (backgrounds != 0) & (backgrounds < MAX_SHIFTED_BACKGROUND)
+        self._is_candidate |= ~np.isin(feature_names, dataset.linkable_features)
+        self._is_candidate |= dataset.has_strict_floors and dataset.side == "rna"  # Its links lack the offsets too.
+        self._zero_levels = None
+        if self._is_identity and donors is not None and dataset.floors.min_donor_count > 1:
+            self._zero_levels = ZeroLevels(donors, is_shared)
+
+    def _average_column(self, column: Column, feature: int, background: float) -> PoolMeans:
+        pooler, members = self._pooler, np.empty((len(column.rows), 2), np.int32)
+        totals = create_totals(pooler.shared_count, 1, 2, pooler.group_count)
+        _add_column(column, self._cells, self._stratum_groups, background, totals, members)
+        pooled = pooler.average_totals(totals, 0, background, np.zeros(0))
+        if pooler.strata:
+            sums = np.zeros((pooler.strata.cell_counts.size, 1, 2))
+            _add_capped_column(column.values, members, pooled.caps, sums)
+            pooler.add_noise(pooled, sums[:, 0].T, feature, background)
+        return pooled
+
+    def pool_column(self, column: Column, feature: int) -> PooledFeatures:
+        """Where a mean is a nonzero background, the pooled deficit is subtracted: a lineage can lack a ubiquitous gene.
+
+        The offsets of a batch correction are removed first, and z-scores are centred again on the pooled means.
+        """
+        background = float(self._backgrounds[feature])
+        is_centered = background < 0 and self._is_identity
+        levels = self._zero_levels if self._is_candidate[feature] else None
+        if levels and (unshifted := levels.subtract_levels(*column)) is not None:
+            column, background, is_centered = Column.compress_values(unshifted), 0.0, True
+        pooled = self._average_column(column, feature, background)
+        values, is_suppressed = pooled.values, self._pooler.is_suppressed(pooled, background)
+        is_background = values == background
+        if background and is_background.any():
+            deficits = Column.compress_values(np.maximum(background - column.expand_values(len(self._cells)), 0))
+            minima = -np.inf if self._is_scaled else np.minimum(values, 0)  # Noise can overshoot.
+            values = np.maximum(values - self._average_column(deficits, feature, 0.0).values * is_background, minima)
+        if is_centered and (self._is_scaled or is_background.all()):
+            # A source's centre includes suppressed and local cells, so the z-score of a zero count would reveal them.
+            signals, sizes = values - values.min(), self._pooler.sizes
+            values = (signals - sum_rows(signals[None] * sizes) / sizes.sum()).astype(np.float32)
+        return PooledFeatures(values[None], np.array([pooled.deviation], np.float32), np.array([is_suppressed]))
+
+
+def map_pooled_features(
+    function: Callable[[PooledFeatures], _Result],
+    dataset: PreparedDataset,
+    source: CellSource,
+    feature_indices: Array,
+    workers: Workers,
+) -> Iterator[_Result]:
+    """Yield `function` of each of the distinct features. Their values are what `linkable_values` would hold."""
+    pooler = _ColumnPooler(dataset, source.feature_names)
+    read_blocks = partial(read_normalized_blocks, source, get_normalization(dataset), workers=workers)
+
+    def map_feature(columns: ColumnFile, start: int, index: int) -> _Result:
+        return function(pooler.pool_column(columns.read_column(index), int(feature_indices[start + index])))
+
+    for start, columns in generate_column_files(read_blocks, feature_indices, source.cell_count, dataset.directory):
+        yield from workers.map_items(
+            partial(map_feature, columns, start), range(columns.feature_count), "Pooling features"
+        )
