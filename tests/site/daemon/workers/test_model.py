@@ -4,6 +4,7 @@ import asyncio
 import copy
 import hashlib
 import socket
+import threading
 import weakref
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
@@ -13,11 +14,12 @@ from msgspec.structs import replace
 
 from fedmatch.protocol.calls import CallOutput, ComputeResult, ContinueRound, FinishRound, StartRound
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.site.daemon.workers import messages, service, threads
+from fedmatch.site.daemon.workers import messages, selection, service, threads
 from fedmatch.site.daemon.workers.base import RunInputs
 from fedmatch.site.daemon.workers.channel import Channel
 from fedmatch.site.daemon.workers.connection import ConnectedWorker
 from fedmatch.site.daemon.workers.model import PooledModel
+from fedmatch.site.daemon.workers.selection import WorkerSelector
 from tests.simulator.simulation import create_record
 
 CALLS = [StartRound(0, None), ContinueRound(b"a"), FinishRound(b"b", False), ContinueRound(b"c")]
@@ -64,12 +66,9 @@ async def connect_workers(count):
         transports[worker] = worker_streams[1].transport
     record, own_threads = create_record(0), threads.ThreadWorker(1, 1)
     inputs = RunInputs(SimpleNamespace(digest="digest"), record.request.spec, None)
-
-    def list_workers():
-        return [worker for worker in transports if worker.is_ready] or [own_threads]
-
+    selector = WorkerSelector(lambda: [worker for worker in transports if worker.is_ready], own_threads)
     try:
-        yield PooledModel(record, inputs, list_workers, asyncio.get_running_loop()), transports
+        yield PooledModel(record, inputs, selector, asyncio.get_running_loop()), transports
     finally:
         for task in tasks:
             task.cancel()
@@ -101,7 +100,8 @@ def test_run_leaves_a_silent_worker_which_is_ready_again_when_it_resumes():
             outputs = [await model.compute_output(call) for call in CALLS[:4]]
             worker._channel._writer.transport.pause_reading()
             outputs += [await model.compute_output(call) for call in CALLS[4:]]
-            assert not worker.is_ready
+            while worker.is_ready:
+                await asyncio.sleep(0.01)
             worker._channel._writer.transport.resume_reading()
             while not worker.is_ready:
                 await asyncio.sleep(0.01)
@@ -109,6 +109,37 @@ def test_run_leaves_a_silent_worker_which_is_ready_again_when_it_resumes():
             return outputs
 
     assert asyncio.run(execute_calls()) == compute_expected_outputs()
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+@pytest.mark.parametrize("hang_index", [4, len(CALLS) - 1])
+def test_run_overtakes_a_call_that_hangs_in_a_responsive_worker(monkeypatch, worker_count, hang_index):
+    expected, execute_call, is_released = compute_expected_outputs(), HashingModel.execute_call, threading.Event()
+    hanging_calls = [CALLS[hang_index]]
+
+    def hang_once(model, call):
+        if call in hanging_calls:
+            hanging_calls.clear()
+            is_released.wait()
+        return execute_call(model, call)
+
+    async def execute_calls():
+        async with connect_workers(worker_count) as (model, transports):
+            outputs, worker = [await model.compute_output(call) for call in CALLS], next(iter(transports))
+            assert worker.steps.call_count + worker.results.call_count == 1
+            assert worker not in model._selector.list_usable_workers()
+            is_released.set()
+            async with asyncio.timeout(60):
+                while worker not in model._selector.list_usable_workers():
+                    await asyncio.sleep(0.01)
+            return outputs
+
+    monkeypatch.setattr(HashingModel, "execute_call", hang_once)
+    monkeypatch.setattr(selection, "_AVOIDANCE_FACTOR", 0.1)
+    try:
+        assert asyncio.run(execute_calls()) == expected
+    finally:
+        is_released.set()
 
 
 def test_worker_frees_its_models_when_the_site_frees_the_run():

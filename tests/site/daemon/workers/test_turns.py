@@ -1,4 +1,5 @@
 import asyncio
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -9,17 +10,19 @@ from tests.simulator.simulation import create_record
 async def collect_order(requests, cancelled_index=None):
     queue, order = TurnQueue(1), []
 
-    async def take_turn(researcher, submitted_at):
-        record = replace(create_record(0, researcher, nonce=str(submitted_at)), submitted_at=submitted_at)
-        async with queue.take_turn(record):
-            order.append(submitted_at)
+    async def append_time(submitted_at):
+        order.append(submitted_at)
 
-    async with queue.take_turn(blocker := create_record(0)):
-        tasks = [asyncio.create_task(take_turn(*request)) for request in requests]
-        await asyncio.sleep(0.001)
-        assert (queue.list_slow_runs(0), queue.list_slow_runs(60)) == ([blocker.run_id], [])
-        if cancelled_index is not None:
-            tasks[cancelled_index].cancel()
+    queue.submit_call(blocker := create_record(0), (is_released := asyncio.Event()).wait)
+    tasks = []
+    for researcher, submitted_at in requests:
+        record = replace(create_record(0, researcher, nonce=str(submitted_at)), submitted_at=submitted_at)
+        tasks.append(queue.submit_call(record, partial(append_time, submitted_at)))
+    if cancelled_index is not None:
+        tasks[cancelled_index].cancel()
+    await asyncio.sleep(0.01)
+    assert (queue.list_slow_runs(0), queue.list_slow_runs(60)) == ([blocker.run_id], [])
+    is_released.set()
     await asyncio.wait(tasks)
     assert (queue.list_slow_runs(0), queue.call_count) == ([], 0)
     return order

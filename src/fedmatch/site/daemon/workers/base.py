@@ -33,5 +33,8 @@ class Worker(ABC):
         self.round_sessions = WeakSet[Session]()
         """The sessions of the runs whose rounds the worker computes."""
 
+    def get_queue(self, is_result: bool) -> TurnQueue:
+        return self.results if is_result else self.steps
+
     @abstractmethod
     def open_session(self, inputs: RunInputs) -> Session: ...

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection
 from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
 from pathlib import Path
@@ -16,13 +16,14 @@ from fedmatch.method.self_test import check_kernels
 from fedmatch.method.site.dataset import Selection
 from fedmatch.protocol.records import RunRecord
 from fedmatch.site.daemon.registry import DatasetRegistry
-from fedmatch.site.daemon.workers.base import RunInputs, Worker
+from fedmatch.site.daemon.workers.base import RunInputs
 from fedmatch.site.daemon.workers.channel import Channel
 from fedmatch.site.daemon.workers.connection import ConnectedWorker
 from fedmatch.site.daemon.workers.local import start_local_worker
 from fedmatch.site.daemon.workers.model import PooledModel
 from fedmatch.site.daemon.workers.remote.dialer import dial_worker
 from fedmatch.site.daemon.workers.remote.sender import DatasetServer
+from fedmatch.site.daemon.workers.selection import WorkerSelector
 from fedmatch.site.daemon.workers.threads import ThreadWorker
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.layout import SiteLayout
@@ -49,6 +50,7 @@ class WorkerPool:
         self._loop = asyncio.get_running_loop()
         self._own_threads = ThreadWorker(max(thread_count // 4, 2), thread_count)
         self._workers: list[ConnectedWorker] = []
+        self._selector = WorkerSelector(self._list_ready_workers, self._own_threads)
         self._supervisors: list[asyncio.Task[None]] = []
         self._remote_supervisors: dict[tuple[Path, bytes], asyncio.Task[None]] = {}
         """By the directory and the content of its `WORKER_FILE`."""
@@ -88,7 +90,7 @@ class WorkerPool:
             )
 
     def create_model(self, dataset: PreparedDataset, record: RunRecord, selection: Selection | None) -> PooledModel:
-        model = PooledModel(record, RunInputs(dataset, record.request.spec, selection), self._list_workers, self._loop)
+        model = PooledModel(record, RunInputs(dataset, record.request.spec, selection), self._selector, self._loop)
         self._loop.call_soon_threadsafe(self._models.add, model)
         return model
 
@@ -99,9 +101,10 @@ class WorkerPool:
 
     def is_stalled(self, min_seconds: float) -> bool:
         """Return whether slow runs occupy all slots for steps, or all slots for results."""
+        workers = self._selector.list_usable_workers()
         return any(
-            all(len(queue.list_slow_runs(min_seconds)) == queue.slot_count for queue in queues)
-            for queues in zip(*((worker.steps, worker.results) for worker in self._list_workers()), strict=True)
+            all(worker.get_queue(is_result).is_stalled(min_seconds) for worker in workers)
+            for is_result in (False, True)
         )
 
     def replace_workers(self, dataset_digests: Collection[str]) -> None:
@@ -115,9 +118,6 @@ class WorkerPool:
 
     def _list_ready_workers(self) -> list[ConnectedWorker]:
         return [worker for worker in self._workers if worker.is_ready]
-
-    def _list_workers(self) -> Sequence[Worker]:
-        return self._list_ready_workers() or [self._own_threads]
 
     async def _follow_remote_workers(self) -> None:
         while True:

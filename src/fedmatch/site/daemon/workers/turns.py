@@ -3,12 +3,14 @@
 import asyncio
 import heapq
 import time
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from collections.abc import Awaitable, Callable
+from functools import partial
 from itertools import count
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from fedmatch.protocol.records import RunRecord
+
+_Result = TypeVar("_Result")
 
 
 class _Turn(NamedTuple):
@@ -26,32 +28,47 @@ class TurnQueue:
 
     def __init__(self, slot_count: int) -> None:
         self.slot_count = slot_count
-        self.call_count = 0
-        """The calls that hold a slot or wait for one."""
         self._heaps: dict[str, list[_Turn]] = {}
         """By researcher, in the order of their turns."""
         self._sequence = count()
+        self._tasks: set[asyncio.Task[Any]] = set()
         self._start_times: dict[_Turn, float] = {}
 
-    @asynccontextmanager
-    async def take_turn(self, record: RunRecord) -> AsyncIterator[None]:
+    @property
+    def call_count(self) -> int:
+        """The calls that hold a slot or wait for one."""
+        return len(self._tasks)
+
+    def submit_call(self, record: RunRecord, function: Callable[[], Awaitable[_Result]]) -> asyncio.Task[_Result]:
+        """Return the task that calls `function` in its turn. The caller may abandon it."""
         grant = asyncio.get_running_loop().create_future()
         turn = _Turn(record.submitted_at, next(self._sequence), record.run_id, grant)
-        heapq.heappush(self._heaps.setdefault(record.request.researcher, []), turn)
-        self.call_count += 1
-        try:
-            self._grant_turns()
+
+        async def execute_call() -> _Result:
             await grant
-            yield
-        finally:
-            self.call_count -= 1
-            self._start_times.pop(turn, None)
-            self._grant_turns()
+            return await function()
+
+        heapq.heappush(self._heaps.setdefault(record.request.researcher, []), turn)
+        self._grant_turns()
+        self._tasks.add(task := asyncio.create_task(execute_call()))
+        task.add_done_callback(partial(self._end_turn, turn))
+        return task
+
+    def _end_turn(self, turn: _Turn, task: asyncio.Task[Any]) -> None:
+        if not task.cancelled():
+            task.exception()  # asyncio would log that of an abandoned task.
+        turn.grant.cancel()
+        self._tasks.remove(task)
+        self._start_times.pop(turn, None)
+        self._grant_turns()
 
     def list_slow_runs(self, min_seconds: float) -> list[str]:
         """Return the run of each call that has held its slot for longer than `min_seconds`."""
         latest_start = time.monotonic() - min_seconds
         return [turn.run_id for turn, start_time in self._start_times.items() if start_time < latest_start]
+
+    def is_stalled(self, min_seconds: float) -> bool:
+        return len(self.list_slow_runs(min_seconds)) == self.slot_count
 
     def _grant_turns(self) -> None:
         while self._heaps and len(self._start_times) < self.slot_count:
