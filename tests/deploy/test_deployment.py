@@ -1,6 +1,7 @@
 """`fedmatch cluster deploy`."""
 
 import configparser
+import json
 import subprocess
 import sys
 from contextlib import suppress
@@ -152,3 +153,28 @@ def test_inventory_admits_no_worker_at_a_site_with_its_own_key():
     nodes = Node("hub", "server", "hub.example", 8443), Node("north", "site", "north.example", has_own_key=True)
     with pytest.raises(ValueError, match="site add-worker"):
         Inventory(nodes, (Worker("w1", "north", "w1.example", 8445),))
+
+
+def test_redeployment_adds_new_directives_once_and_follows_the_mirror(tmp_path):
+    inventory = Inventory((Node("hub", "server", "hub.example", 8443), Node("north", "site", "north.example")))
+    write_deployment(inventory, tmp_path)
+    directory, baseline_path = tmp_path / "nodes/north", tmp_path / "generated.json"
+    path, baseline = directory / "fedmatch-north.service", json.loads(baseline_path.read_text())
+
+    def remove_directives(lines):
+        return [line for line in lines if not line.startswith(("OOMPolicy=", "RequiresMountsFor="))]
+
+    def read_unit():
+        (unit := configparser.ConfigParser(interpolation=None)).read(path)
+        return unit
+
+    baseline["lines"] = {key: remove_directives(lines) for key, lines in baseline["lines"].items()}
+    baseline_path.write_text(json.dumps(baseline))
+    path.write_text("\n".join(remove_directives(path.read_text().splitlines())))
+    write_deployment(inventory, tmp_path)
+    assert read_unit()["Service"]["OOMPolicy"] == "continue"
+    path.write_text(path.read_text().replace("OOMPolicy=continue\n", ""))
+    write_node_config(directory, replace(load_node_config(directory), mirror_directory="/mnt/second disk/100%"))
+    write_deployment(inventory, tmp_path)
+    assert "OOMPolicy" not in read_unit()["Service"]
+    assert read_unit()["Unit"]["RequiresMountsFor"] == "/var/lib/fedmatch/north/data '/mnt/second disk/100%%'"

@@ -40,12 +40,14 @@ _SafePath = Annotated[str, msgspec.Meta(pattern=r"\A/[\w./-]+\Z")]
 
 _UNIT = """\
 [Unit]
+RequiresMountsFor={mounts}
 Description=fedmatch {role} {name}
 After=network-online.target
 Wants=network-online.target
 StartLimitIntervalSec=0
 
 [Service]
+OOMPolicy=continue
 User={user}
 ExecStart={command}
 Restart=always
@@ -62,6 +64,7 @@ ProtectSystem=full
 [Install]
 WantedBy=multi-user.target
 """
+_UPDATED_DIRECTIVES = ("RequiresMountsFor=", "OOMPolicy=", "User=", "ExecStart=")
 
 
 class Worker(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -127,10 +130,17 @@ def _write_start_files(
 ) -> None:
     command = shlex.join([inventory.executable, *get_start_arguments(role, Path(inventory.install_directory, name))])
     swap_limit = "MemorySwapMax=0\n" * (role == "worker")  # It must put no cell on its disk.
-    unit = _UNIT.format(role=role, name=name, user=inventory.user, command=command, swap_limit=swap_limit)
     node_directory = get_node_directory(directory, name)
+    config = NodeConfig() if role == "worker" else load_node_config(node_directory)
+    paths = (
+        Path(inventory.install_directory, name, path) for path in (config.data_directory, config.mirror_directory or "")
+    )
+    mounts = shlex.join(map(str, paths)).replace("%", "%%")
+    unit = _UNIT.format(
+        role=role, name=name, user=inventory.user, command=command, swap_limit=swap_limit, mounts=mounts
+    )
     files.write_text(node_directory / "start.sh", f"#!/bin/sh\nexec {command}\n", ("exec ",), 0o755)
-    files.write_text(node_directory / f"fedmatch-{name}.service", unit, ("User=", "ExecStart="), 0o644)
+    files.write_text(node_directory / f"fedmatch-{name}.service", unit, _UPDATED_DIRECTIVES, 0o644)
 
 
 def _write_worker(directory: Path, worker: Worker, listen_host: str) -> None:

@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, Literal
 
@@ -71,10 +72,18 @@ class GeneratedFiles:
         self._baseline.configs[key] = generated
 
     def write_text(self, path: Path, generated: str, variable_prefixes: tuple[str, ...], mode: int) -> None:
-        """Create `path`, or update its lines that start with one of `variable_prefixes`."""
+        """Create `path`, or update its lines that start with one of `variable_prefixes`.
+
+        A line with a prefix that neither the file nor its baseline has follows its predecessor in `generated`.
+        """
         key = path.relative_to(self._root).as_posix()
         variable_lines = [line for line in generated.splitlines() if line.startswith(variable_prefixes)]
         lines = (path.read_text("utf-8") if path.exists() else generated).splitlines()
+        for previous_line, line in pairwise(generated.splitlines()):
+            prefixes = tuple(filter(line.startswith, variable_prefixes))
+            is_known = any(other.startswith(prefixes) for other in (*lines, *self._baseline.lines.get(key, ())))
+            if prefixes and not is_known and previous_line in lines:
+                lines.insert(lines.index(previous_line) + 1, line)
         if key not in self._baseline.lines and (missing_lines := sorted(set(variable_lines) - set(lines))):
             logger.warning("%s may have been edited, so it is kept without the lines %s", path, missing_lines)
         for changed_line in set(variable_lines).difference(self._baseline.lines.get(key, variable_lines)):
