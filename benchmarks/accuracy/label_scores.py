@@ -26,7 +26,7 @@ def rank_labels(own: PreparedInput, result: Arrays, partner: PreparedInput, part
     column = label_metacells(partner.dataset, "label", names, codes, partner.dataset.cell_donors)
     request = ReleaseRequest("0" * 24, "0" * 64, partner.dataset.side, "labels", ("label",))
     sender = SimpleNamespace(label_column=lambda _: column)
-    content = KINDS["labels"].compute_release(request, sender, partner.dataset, partner_metacells)
+    content = KINDS["labels"].compute_release(request, sender, partner.dataset, {"pair_metacells": partner_metacells})
     cells = ResultCells(StoredResult(None, own.dataset, result))
     metrics = {}
     for name, version in _CONTENT_VERSIONS.items():

@@ -21,6 +21,7 @@ from fedmatch.lineages.declarations import parse_lineages
 from fedmatch.links.resolve import read_links, split_genes
 from fedmatch.protocol.releases import MAX_GENE_COUNT
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES, CellFilter, Side
+from fedmatch.releases.selection import FeatureSelection, GeneSets, create_selection
 from fedmatch.results.annotate import TableContainer, check_target, choose_keys, copy_fields, select_table
 from fedmatch.results.fields import SITE_WARNING_KEYS
 from fedmatch.results.lookup import FieldsSource, ResultSource, load_cells, open_export
@@ -242,6 +243,9 @@ def annotate(
     *,
     atlas: str | None = None,
     dataset: str | None = None,
+    genes: str | Iterable[str] = (),
+    gene_sets: GeneSets | None = None,
+    markers: str | Iterable[str] = (),
     key_added: str | None = None,
     missing_label: str | None = None,
     offline: bool = False,
@@ -264,6 +268,11 @@ def annotate(
         The atlas whose consensus to read from the site's directory instead.
     dataset : str, optional
         Needed only if the atlas has several datasets of the site.
+    genes, markers : str or iterable of str, optional
+        With `run_id`: what to add to ``obsm["match_imputed"]`` from the profiles that the site has received. ``"*"`` is
+        all that ``uns["match"]["profiles"]`` lists. Any other name gives a column of NaN and a warning.
+    gene_sets : mapping or path, optional
+        Likewise, the mean of each set's genes. Either the genes by the set's name, or a GMT file.
     key_added : str, optional
         Replaces ``match`` or ``atlas`` in the names of the fields, so that several results fit into one object:
         ``key_added="south"`` gives ``obs["south_label"]``, ``obsm["X_south"]`` and ``uns["south"]``.
@@ -279,7 +288,10 @@ def annotate(
     UnavailableError
         If the site was restored or copied and has not caught up, or if too few of its servers answer.
     """
-    with _open_result(Path(result_path), run_id, atlas, dataset, offline) as source:
+    selection = create_selection(genes, markers, gene_sets)
+    if any(selection) and run_id is None:
+        raise InputError("genes, gene_sets and markers need a site's directory and run_id")
+    with _open_result(Path(result_path), run_id, atlas, dataset, offline, selection) as source:
         table, keys = select_table(data, source), choose_keys(source, key_added)
         for key in keys.values():
             check_target(table, key=key)
@@ -292,7 +304,7 @@ def annotate(
 
 @contextmanager
 def _open_result(
-    path: Path, run_id: str | None, atlas: str | None, dataset: str | None, offline: bool
+    path: Path, run_id: str | None, atlas: str | None, dataset: str | None, offline: bool, selection: FeatureSelection
 ) -> Iterator[ResultSource]:
     if atlas is not None and run_id is None:
         with open_atlas(path, atlas, None, dataset, offline) as atlas_fields:
@@ -303,7 +315,7 @@ def _open_result(
         with open_export(path) as source:
             yield source
     else:
-        with open_fields(path, run_id, offline=offline) as fields:
+        with open_fields(path, run_id, offline=offline, selection=selection) as fields:
             yield FieldsSource(fields)
 
 

@@ -285,11 +285,20 @@ class Client:
         return self._request_release(run_id, sender, "labels", (column,), on_progress)
 
     def impute_genes(
-        self, run_id: str, genes: Iterable[str], *, on_progress: Callable[[float], None] | None = None
+        self, run_id: str, genes: Iterable[str] | None = None, *, on_progress: Callable[[float], None] | None = None
     ) -> api.ReleaseStatus:
-        """Have the RNA site release `genes` to the protein site. Otherwise like `transfer_labels`."""
+        """Have the RNA site release `genes` to the protein site. Otherwise like `transfer_labels`.
+
+        Without `genes`, it releases the population profiles of all genes that its policy allows.
+        """
+        if genes is None:
+            return self._request_release(run_id, "rna", "gene_profiles", (), on_progress)
         names = (genes,) if isinstance(genes, str) else tuple(dict.fromkeys(genes))
         return self._request_release(run_id, "rna", "genes", names, on_progress)
+
+    def impute_proteins(self, run_id: str, *, on_progress: Callable[[float], None] | None = None) -> api.ReleaseStatus:
+        """Have the protein site release the population profiles of its markers. Otherwise like `transfer_labels`."""
+        return self._request_release(run_id, "protein", "marker_profiles", (), on_progress)
 
     def _request_release(
         self,

@@ -59,7 +59,7 @@ class Site:
 
     def release_genes(self, *genes):
         metacells = np.arange(self.dataset.shared_metacell_count)
-        content = compute_release(create_request(*genes), self.sender, self.dataset, metacells)
+        content = compute_release(create_request(*genes), self.sender, self.dataset, {"pair_metacells": metacells})
         return decode_arrays(content.arrays)["values"].T.astype(float)
 
 
@@ -116,7 +116,7 @@ def test_value_beyond_the_range_of_float16_is_refused(site, monkeypatch):
 def test_genes_of_an_earlier_version_keep_their_zeros_and_are_unassessed(site):
     pairs, requests = np.arange(site.dataset.shared_metacell_count), [("absent_in_donor", "gene0"), ("gene0", "old")]
     contents = [
-        compute_release(create_request(*requests[0]), site.sender, site.dataset, pairs),
+        compute_release(create_request(*requests[0]), site.sender, site.dataset, {"pair_metacells": pairs}),
         ReleaseContent(encode_arrays({"values": np.zeros((len(pairs), 2), np.float16)})),
     ]
     releases = [
@@ -139,7 +139,11 @@ def test_genes_of_an_earlier_version_keep_their_zeros_and_are_unassessed(site):
 def test_content_with_another_version_or_finer_measures_is_rejected(site, edits, version):
     request, report = create_request("gene0"), SimpleNamespace(pair_count=50)
     record = SimpleNamespace(commits=[SimpleNamespace(report=report)])
-    validate_content(request, content := compute_release(request, site.sender, site.dataset, np.arange(50)), record)
+    validate_content(
+        request,
+        content := compute_release(request, site.sender, site.dataset, {"pair_metacells": np.arange(50)}),
+        record,
+    )
     arrays = decode_arrays(content.arrays) | {name: np.array(values, np.uint8) for name, values in edits.items()}
     with pytest.raises(RejectionError, match="does not hold genes"):
         validate_content(request, ReleaseContent(encode_arrays(arrays), version=version), record)

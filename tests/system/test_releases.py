@@ -2,34 +2,26 @@
 
 import json
 import shutil
-from contextlib import contextmanager
 
 import anndata
-import msgspec
 import numpy as np
 import pandas as pd
 import pytest
 
 import fedmatch
-from fedmatch.datasets.options import PrepareOptions
-from fedmatch.deploy.consortium import start_cluster
-from fedmatch.deploy.local import LocalCluster
-from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import InputError, PolicyError, UnavailableError
 from fedmatch.pki.authority import issue_node
 from fedmatch.protocol import api
 from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.protocol.spec import SIDES
 from fedmatch.releases.interfaces import describe_refusal
-from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.export import export_result, load_result
 from fedmatch.site.governance.audit import read_audit_entries
-from fedmatch.site.governance.policy import load_policy, write_policy
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.truth import get_links
 from fedmatch.synthetic.writer import simulate_pair
-from fedmatch.transport.config import NodeConfig
 from tests.system.commands import run_command, run_json_command, wait_until
+from tests.system.release_cluster import change_policy, complete_run, get_directory, serve_files
 
 CELL_COUNT = 6000
 FORMULA = "=1+1"
@@ -51,16 +43,8 @@ def data_directory(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def cluster(data_directory):
-    cluster = LocalCluster.create(data_directory.parent / "cluster", SIDES, 1, 1, NodeConfig())
-    for side in SIDES:
-        source, options = (
-            str(data_directory / f"{side}.h5ad"),
-            PrepareOptions(side, min_metacell_donors=3, donor_column="donor"),
-        )
-        register_dataset(load_layout(get_directory(cluster, side)), "cells", source, options, thread_count=1)
-    start_cluster(cluster)
-    yield cluster
-    cluster.stop_processes()
+    with serve_files(data_directory) as cluster:
+        yield cluster
 
 
 @pytest.fixture(scope="module")
@@ -78,16 +62,6 @@ def run_id(client):
     return run_id
 
 
-def complete_run(client):
-    status = client.wait_for_run(client.submit_run(*SIDES).run_id)
-    assert status.state == "succeeded"
-    return status.run_id
-
-
-def get_directory(cluster, name):
-    return get_node_directory(cluster.directory, name)
-
-
 def list_releases(cluster, site):
     entries = read_audit_entries(load_layout(get_directory(cluster, site)))
     return [entry for entry in entries if entry.kind in ("labels", "genes")]
@@ -96,17 +70,6 @@ def list_releases(cluster, site):
 def list_audited_refusals(cluster, run_id):
     entries = read_audit_entries(load_layout(get_directory(cluster, "rna")))
     return [entry.content["reason"] for entry in entries if (entry.kind, entry.run_id) == ("refusal", run_id)]
-
-
-@contextmanager
-def change_policy(cluster, site, **fields):
-    path = load_layout(get_directory(cluster, site)).policy_path
-    policy = load_policy(path)
-    write_policy(path, msgspec.structs.replace(policy, **fields))
-    try:
-        yield
-    finally:
-        write_policy(path, policy)
 
 
 def test_labels_arrive_in_both_directions(cluster, data_directory, run_id):

@@ -1,6 +1,6 @@
 """The `fedmatch site` commands that show what leaves a site, and that list and remove what it stores."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import datetime
 from itertools import groupby
 from pathlib import Path
@@ -26,9 +26,18 @@ from fedmatch.protocol.releases import ReleaseKind
 if TYPE_CHECKING:
     from fedmatch.site.governance.audit import AuditEntry, AuditSummary
 
+_MAX_PRINTED_NAME_COUNT = 200
+
 app = typer.Typer()
 app.command("withdraw", epilog=withdraw.EPILOG)(withdraw.withdraw_site_donor)
 app.command("confirm-withdrawals", epilog=withdraw.CONFIRM_EPILOG)(withdraw.confirm_site_withdrawals)
+
+
+def _format_names(names: Sequence[str]) -> str:
+    """The profiles of a release can have thousands."""
+    omitted_count = len(names) - _MAX_PRINTED_NAME_COUNT
+    suffix = f" and {omitted_count:,} more, which --json lists" if omitted_count > 0 else ""
+    return f"{list(names[:_MAX_PRINTED_NAME_COUNT])}{suffix}"
 
 
 def _print_erasure(entry: "AuditEntry") -> None:
@@ -49,13 +58,13 @@ def _print_entries(entries: Iterable["AuditEntry"], *, has_origin: bool) -> None
         origin = f"{entry.time:%Y-%m-%d %H:%M:%SZ} " + (f"run {entry.run_id} " if entry.run_id else "")
         position = "" if entry.round_index is None else f"round {entry.round_index}: "
         content = ", ".join(f"{name} {value}" for name, value in entry.content.items())
-        names = f" {list(entry.names)}" if entry.names else ""
+        names = f" {_format_names(entry.names)}" if entry.names else ""
         route = f"to {entry.recipient} via {entry.server}"
         print(f"{origin if has_origin else ''}{position}{entry.kind} {route}: {content}{names}")
 
 
 def _print_summary(summary: "AuditSummary") -> None:
-    names = f": {list(summary.names)}" if summary.names else ""
+    names = f": {_format_names(summary.names)}" if summary.names else ""
     totals = f"{summary.message_count} message(s), {summary.byte_count:,} bytes"
     print(f"  {summary.kind} to {summary.recipient}: {totals}{names}")
 

@@ -59,8 +59,13 @@ def parse_sample_size(text: str) -> int | Literal["all"]:
     return int(text)
 
 
+def split_names(texts: list[str] | None) -> tuple[str, ...]:
+    """Return the distinct names in the values of a repeatable option, each of which separates them by commas."""
+    return tuple(dict.fromkeys(filter(None, map(str.strip, ",".join(texts or ()).split(",")))))
+
+
 def parse_genes(text: str) -> tuple[str, ...]:
-    genes = tuple(dict.fromkeys(filter(None, map(str.strip, text.split(",")))))
+    genes = split_names([text])
     if not 1 <= len(genes) <= MAX_GENE_COUNT:
         raise InputError(f"expected 1 to {MAX_GENE_COUNT} gene names separated by commas, got {len(genes)}")
     return genes

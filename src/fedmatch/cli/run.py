@@ -37,6 +37,7 @@ from fedmatch.cli.run_options import (
     RnaWhere,
 )
 from fedmatch.client import Client
+from fedmatch.errors import InputError
 from fedmatch.protocol.api import MAX_LIST_COUNT, ReleaseStatus, RunStatus
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Side
 from fedmatch.replication.client import IncompleteListError
@@ -137,11 +138,12 @@ def wait_for_run(
     raise typer.Exit(get_wait_exit_code(status.state, status.is_terminal))
 
 
-def _print_delivery(status: ReleaseStatus, as_json: bool) -> None:
+def _print_delivery(status: ReleaseStatus, as_json: bool, export_option: str | None = None) -> None:
     if as_json:
         print_json(status)
-    else:
-        print(f"Delivered from {status.sender} to {status.receiver}, where `fedmatch site export` now includes it.")
+        return
+    usage = f" {export_option}` now adds the named ones to the cells" if export_option else "` now includes it"
+    print(f"Delivered from {status.sender} to {status.receiver}, where `fedmatch site export{usage}.")
 
 
 @app.command("transfer-labels", epilog="Example: fedmatch run transfer-labels RUN_ID --cluster DIR --column cell_type")
@@ -164,15 +166,31 @@ def transfer_labels(
 def impute_genes(
     run_id: RunIdArgument,
     cluster: ClusterDirectory,
-    genes: Annotated[list[str], typer.Option(metavar="A,B", help="Gene names, separated by commas. Repeatable.")],
+    genes: Annotated[
+        list[str] | None, typer.Option(metavar="A,B", help="Up to 100 genes, separated by commas. Repeatable.")
+    ] = None,
+    has_all_genes: Annotated[
+        bool, typer.Option("--all", help="Every gene that the policy allows, as profiles of populations.")
+    ] = False,
     as_json: JsonFlag = False,
 ) -> None:
     """Release pooled gene means from the RNA site to the protein site. Exits with 6 if its policy forbids it."""
+    if has_all_genes == bool(genes):
+        raise InputError("give either --genes or --all")
+    names = parse_genes(",".join(genes)) if genes else None
     with show_progress() as report_progress:
-        on_progress = partial(report_progress, "Imputing genes")
         client, run_id = _find_run(cluster, run_id)
-        status = client.impute_genes(run_id, parse_genes(",".join(genes)), on_progress=on_progress)
-    _print_delivery(status, as_json)
+        status = client.impute_genes(run_id, names, on_progress=partial(report_progress, "Imputing genes"))
+    _print_delivery(status, as_json, "--genes A,B" if has_all_genes else None)
+
+
+@app.command("impute-proteins", epilog="Example: fedmatch run impute-proteins RUN_ID --cluster DIR")
+def impute_proteins(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
+    """Release the markers' profiles from the protein site to the RNA site. Exits with 6 if its policy forbids it."""
+    with show_progress() as report_progress:
+        client, run_id = _find_run(cluster, run_id)
+        status = client.impute_proteins(run_id, on_progress=partial(report_progress, "Imputing proteins"))
+    _print_delivery(status, as_json, "--markers A,B")
 
 
 @app.command("cancel", epilog="Example: fedmatch run cancel RUN_ID --cluster DIR")

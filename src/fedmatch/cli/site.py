@@ -13,6 +13,7 @@ from fedmatch.cli.options import (
     NodeDirectory,
     OfflineFlag,
     print_warning,
+    split_names,
 )
 from fedmatch.cli.progress import show_progress, warn_if_stalled
 from fedmatch.cli.successors import apply_declarations
@@ -249,6 +250,15 @@ def export_site_result(
     label_column: Annotated[
         str | None, typer.Option(help="Which transferred column becomes match_label. Default: the last one received.")
     ] = None,
+    genes: Annotated[
+        list[str] | None, typer.Option(metavar="A,B", help="Genes to add from the received profiles, or '*' for all.")
+    ] = None,
+    gene_sets_path: Annotated[
+        Path | None, typer.Option("--gene-sets", help="A GMT file. Each set adds the mean of its genes' profiles.")
+    ] = None,
+    markers: Annotated[
+        list[str] | None, typer.Option(metavar="A,B", help="Markers to add from the received profiles, or '*' for all.")
+    ] = None,
     accept_lost_releases: Annotated[
         bool, typer.Option("--accept-lost-releases", help="Export even if delivered labels or genes have been lost.")
     ] = False,
@@ -259,11 +269,14 @@ def export_site_result(
 
     With --atlas, write the consensus of the labels of all partners instead.
     """
+    from fedmatch.releases.selection import create_selection
     from fedmatch.site.atlas_export import export_atlas
     from fedmatch.site.export import export_result
     from fedmatch.site.storage.layout import load_readable_layout
     from fedmatch.site.storage.results import expand_site_run_id
 
+    selection = create_selection(split_names(genes), split_names(markers), gene_sets_path)
+    has_run_options = label_column is not None or accept_lost_releases or any(selection)
     with warn_if_stalled(directory), show_progress() as report_progress:
         if run_id is not None and (atlas_name, atlas_version, dataset) == (None, None, None):
             run_id = expand_site_run_id(load_readable_layout(directory), run_id)
@@ -273,11 +286,12 @@ def export_site_result(
                 output_path,
                 label_column,
                 accept_lost_releases=accept_lost_releases,
+                selection=selection,
                 offline=offline,
                 force=force,
                 report_progress=report_progress,
             )
-        elif atlas_name is not None and (run_id, label_column, accept_lost_releases) == (None, None, False):
+        elif atlas_name is not None and run_id is None and not has_run_options:
             warnings = export_atlas(
                 directory,
                 atlas_name,
@@ -290,8 +304,8 @@ def export_site_result(
             )
         else:
             raise InputError(
-                "give either RUN_ID, with --label-column and --accept-lost-releases if needed, or --atlas NAME, with "
-                "--atlas-version and --dataset if needed"
+                "give either RUN_ID, with --label-column, --genes, --gene-sets, --markers and --accept-lost-releases "
+                "if needed, or --atlas NAME, with --atlas-version and --dataset if needed"
             )
     for warning in warnings:
         print_warning(warning)

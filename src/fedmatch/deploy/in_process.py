@@ -115,8 +115,8 @@ def _export_results(
     run_id, version = record.run_id, record.commits[-1].version
     for side, kind, names in releases:
         request, dataset = create_release_request(run_id, version, side, kind, names), results[side].dataset
-        sender, pair_metacells = _create_sender(layouts[side], dataset), results[side].get_pair_metacells()
-        content = KINDS[kind].compute_release(request, sender, dataset, pair_metacells)
+        sender = _create_sender(layouts[side], dataset)
+        content = KINDS[kind].compute_release(request, sender, dataset, results[side].arrays)
         write_release(layouts[PARTNER_SIDES[side]], request, content)
     exports = {}
     for side, layout in layouts.items():

@@ -99,6 +99,8 @@ def write_open_policy(
         released_labels=(WILDCARD,),
         cell_columns=cell_columns,
         released_genes=(WILDCARD,),
+        released_gene_profiles=(WILDCARD,),
+        released_marker_profiles=(WILDCARD,),
         atlas_embedding=True,
         atlas_populations=True,
         min_metacell_donors=min_metacell_donors,

@@ -100,7 +100,7 @@ class GeneIndex:
         return next(filter(None, (self._genes.get(normalize_gene_name(name)) for name in names)), [])
 
 
-def _find_markers(markers: Sequence[str], name: str) -> list[str]:
+def find_markers(markers: Sequence[str], name: str) -> list[str]:
     """Return the features that `name` denotes, by the strictest comparison that finds any."""
     if name in markers:
         return [name]
@@ -127,7 +127,7 @@ def describe_unknown_names(kind: str, names: Iterable[str], features: Sequence[s
 def _link_requested(
     markers: Sequence[str], genes: Sequence[str], gene_index: GeneIndex, requested: list[tuple[str, str]]
 ) -> dict[str, set[str]]:
-    found_markers = {name: _find_markers(markers, name) for name in dict(requested)}
+    found_markers = {name: find_markers(markers, name) for name in dict(requested)}
     causes = [
         describe_unknown_names("markers", (name for name, found in found_markers.items() if not found), markers),
         describe_unknown_names("genes", (name for _, name in requested if not gene_index.find_genes(name)), genes),

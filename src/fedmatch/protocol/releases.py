@@ -16,7 +16,7 @@ CONTENT_VERSION = 4
 """Fixes how a stored release is exported. Releases up to 0.4.0 stored no version."""
 
 ReleaseKind = Annotated[str, msgspec.Meta(pattern=r"^[a-z_]{1,64}\Z")]
-_FeatureName = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
+RequestedName = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
 
 
 class ReleaseRequest(msgspec.Struct, frozen=True, tag="release", omit_defaults=True):
@@ -30,7 +30,7 @@ class ReleaseRequest(msgspec.Struct, frozen=True, tag="release", omit_defaults=T
     """The run's final version, which fixes the pairs. None if it is signed before the run; see `bind_version`."""
     sender: Side
     kind: ReleaseKind
-    names: Annotated[tuple[_FeatureName, ...], msgspec.Meta(max_length=MAX_GENE_COUNT)]
+    names: tuple[str, ...]
 
     def bind_version(self, record: RunRecord) -> "ReleaseRequest":
         """Return the request with a version. Each site takes it from its own `record`, and the encryption covers it."""
@@ -48,6 +48,8 @@ class ReleaseContent(msgspec.Struct, frozen=True, tag=True):
     """The module of each kind in `fedmatch.releases` describes its arrays."""
     label_names: tuple[str, ...] = ()
     version: int = 3
+    feature_names: tuple[str, ...] = ()
+    """The genes or markers, if the request does not name them."""
 
 
 def create_release_request(

@@ -18,9 +18,9 @@ PREDICTABILITY_STEP_COUNT = 10
 _MIN_PREDICTABILITY = 0.2
 USABLE, UNASSESSED = "usable", "unassessed"
 _DESCRIPTIONS = {
-    "withheld": "NaN, because too few cells or donors express them or they do not vary",
+    "withheld": "NaN, because too few cells or donors express them, they do not vary, or they were not sent",
     "suppressed": "too low, because the privacy floors remove most of their signal",
-    "poorly_predicted": "mostly noise, because they hardly differ between the RNA site's populations",
+    "poorly_predicted": "mostly noise, because they hardly differ between the sender's populations",
     UNASSESSED: "not assessed, because they arrived before release 0.5.0; request them again",
 }
 
@@ -31,12 +31,26 @@ class GeneQuality(NamedTuple):
     predictability: float
 
 
-def compute_predictabilities(genes: PooledFeatures, dataset: PreparedDataset) -> Array:
+WITHHELD_QUALITY = GeneQuality("withheld", np.nan)
+
+
+class SharedPopulations(NamedTuple):
+    indices: Array
+    """The population of each shared meta-cell."""
+    metacell_sizes: Array
+    sizes: Array
+    """Both count cells."""
+
+    @classmethod
+    def read_dataset(cls, dataset: PreparedDataset) -> "SharedPopulations":
+        sizes = np.diff(dataset.metacell_offsets[: dataset.shared_metacell_count + 1]).astype(np.float64)
+        indices = np.unique(dataset.metacell_populations[: len(sizes)], return_inverse=True)[1]
+        return cls(indices, sizes, np.bincount(indices, sizes))
+
+
+def compute_predictabilities(genes: PooledFeatures, shared: SharedPopulations) -> Array:
     """Return the uint8 number of whole steps in each gene's correlation with the means of the shared populations."""
-    shared_count = dataset.shared_metacell_count
-    sizes = np.diff(dataset.metacell_offsets[: shared_count + 1])
-    populations = np.unique(dataset.metacell_populations[:shared_count], return_inverse=True)[1]
-    population_sizes, cell_count = np.bincount(populations, sizes), int(sizes.sum())
+    (populations, sizes, population_sizes), cell_count = shared, int(shared.sizes.sum())
     sums = np.array([np.bincount(populations, means * sizes) for means in genes.values])
     differences = sums / population_sizes - sum_rows(sums)[:, None] / cell_count
     explained = sum_rows(differences * differences * population_sizes) / cell_count
@@ -48,14 +62,14 @@ def compute_predictabilities(genes: PooledFeatures, dataset: PreparedDataset) ->
 
 def assess_gene(is_withheld: bool, is_suppressed: bool, step_count: int) -> GeneQuality:
     if is_withheld:
-        return GeneQuality("withheld", np.nan)
+        return WITHHELD_QUALITY
     predictability = step_count / PREDICTABILITY_STEP_COUNT
     if is_suppressed:
         return GeneQuality("suppressed", predictability)
     return GeneQuality(USABLE if predictability >= _MIN_PREDICTABILITY else "poorly_predicted", predictability)
 
 
-def describe_unusable_genes(qualities: Mapping[str, GeneQuality]) -> str | None:
+def describe_unusable_genes(qualities: Mapping[str, GeneQuality], noun: str = "genes") -> str | None:
     """Name every such gene, because a CSV file has no metadata that could list them."""
     groups: dict[str, Sequence[str]] = {
         status: names
@@ -65,4 +79,4 @@ def describe_unusable_genes(qualities: Mapping[str, GeneQuality]) -> str | None:
     if not groups:
         return None
     causes = ". ".join(f"These are {_DESCRIPTIONS[status]}: {', '.join(names)}" for status, names in groups.items())
-    return f"do not rely on {sum(map(len, groups.values()))} of the {len(qualities)} imputed genes. {causes}"
+    return f"do not rely on {sum(map(len, groups.values()))} of the {len(qualities)} imputed {noun}. {causes}"

@@ -13,15 +13,16 @@ from typing import Annotated, Literal
 import msgspec
 import numpy as np
 
-from fedmatch.arrays import Array, decode_arrays, describe_arrays, encode_arrays, list_ranges
+from fedmatch.arrays import Array, Arrays, decode_arrays, describe_arrays, encode_arrays, list_ranges
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import PolicyError
 from fedmatch.links.resolve import GeneIndex
-from fedmatch.protocol.releases import CONTENT_VERSION, MAX_GENE_COUNT, ReleaseContent, ReleaseRequest
+from fedmatch.protocol.releases import CONTENT_VERSION, MAX_GENE_COUNT, ReleaseContent, ReleaseRequest, RequestedName
 from fedmatch.releases.gene_quality import (
     PREDICTABILITY_STEP_COUNT,
     UNASSESSED,
     GeneQuality,
+    SharedPopulations,
     assess_gene,
     compute_predictabilities,
 )
@@ -49,7 +50,7 @@ _RESERVED_COLUMN_NAMES = (".", "_index")
 
 class Request(msgspec.Struct, forbid_unknown_fields=True):
     sender: Literal["rna"]
-    names: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
+    names: Annotated[tuple[RequestedName, ...], msgspec.Meta(min_length=1, max_length=MAX_GENE_COUNT)]
     """The genes."""
 
 
@@ -66,7 +67,8 @@ def find_gene_indices(feature_names: Sequence[str], genes: Sequence[str]) -> lis
     return [indices[features[gene][0]] for gene in genes]
 
 
-def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> None:
+def check_floors(dataset: PreparedDataset) -> None:
+    """Raise `PolicyError` if an earlier release prepared `dataset` with weaker floors for pool means."""
     if dataset.format_version < _MIN_FORMAT_VERSION:
         raise PolicyError(
             f"the run's dataset has format version {dataset.format_version}, whose gene means have no cap and no "
@@ -77,8 +79,13 @@ def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset
             "the run's dataset has the donor floor of release 0.3.0, under which one donor can dominate a gene's mean "
             "and the noise can erase a gene; submit a new run on its successor and impute the genes for that"
         )
+
+
+def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> ReleaseRequest:
+    check_floors(dataset)
     for gene in request.names:
         permissions.check_gene(gene)
+    return request
 
 
 def is_large(request: ReleaseRequest) -> bool:
@@ -96,21 +103,26 @@ def _average_mutual_neighbors(means: Array, neighbors: Array, metacells: Array) 
     return sums / counts
 
 
+def convert_values(values: Array) -> Array:
+    """Return `values` as float16, or raise `ReleaseError` if one does not fit."""
+    if (np.abs(values) > _MAX_VALUE).any():
+        raise ReleaseError(f"a gene's values exceed {_MAX_VALUE:,.0f}; the RNA site has to rescale its source")
+    return values.astype(np.float16)
+
+
 def compute_release(
-    request: ReleaseRequest, sender: Sender, dataset: PreparedDataset, pair_metacells: Array
+    request: ReleaseRequest, sender: Sender, dataset: PreparedDataset, result: Arrays
 ) -> ReleaseContent:
     """Average each meta-cell with its neighbours. That reads only pool means, so it reveals nothing beyond them."""
     genes = sender.pool_genes(request.names)
-    values = _average_mutual_neighbors(np.ascontiguousarray(genes.values.T), dataset.neighbors[:], pair_metacells)
-    if (np.abs(values) > _MAX_VALUE).any():
-        raise ReleaseError(f"a gene's values exceed {_MAX_VALUE:,.0f}; the RNA site has to rescale its source")
-    values = values.astype(np.float16)
+    means = np.ascontiguousarray(genes.values.T)
+    values = convert_values(_average_mutual_neighbors(means, dataset.neighbors[:], result["pair_metacells"]))
     is_released = (values != values[:1]).any(axis=0)
     values[:, ~is_released] = np.nan
     arrays = {
         "values": values,
         "is_suppressed": (genes.is_suppressed & is_released).astype(np.uint8),
-        "predictabilities": compute_predictabilities(genes, dataset) * is_released,
+        "predictabilities": compute_predictabilities(genes, SharedPopulations.read_dataset(dataset)) * is_released,
     }
     return ReleaseContent(encode_arrays(arrays), version=CONTENT_VERSION)
 
@@ -122,7 +134,7 @@ def is_valid_content(request: ReleaseRequest, content: ReleaseContent, pair_coun
         describe_arrays(arrays) == expected | {"values": f"float16{[pair_count, gene_count]}"}
         and arrays["is_suppressed"].max() <= 1
         and arrays["predictabilities"].max() <= PREDICTABILITY_STEP_COUNT
-        and not content.label_names
+        and not (content.label_names or content.feature_names)
     )
 
 
@@ -149,7 +161,7 @@ def _create_imputer(
     return Imputer(names, lambda *cells: impute_genes(get_landmarks(), get_sums(), _read_pair_values(origins), *cells))
 
 
-def _choose_column_names(genes: Sequence[str]) -> list[str]:
+def choose_column_names(genes: Sequence[str]) -> list[str]:
     """Return distinct HDF5 names. A slash would nest groups; a gene whose name is valid always keeps it."""
     taken_names, names = {*genes, *_RESERVED_COLUMN_NAMES}, []
     for gene in genes:
@@ -166,7 +178,7 @@ def apply_releases(releases: Sequence[ReceivedRelease], cells: ReceiverCells, fi
     origins = {
         name: (release, index) for release in reversed(releases) for index, name in enumerate(release.request.names)
     }
-    names, get_landmarks = _choose_column_names(list(origins)), cache(partial(find_landmarks, cells))
+    names, get_landmarks = choose_column_names(list(origins)), cache(partial(find_landmarks, cells))
     qualities = {release: _read_qualities(release) for release in releases}
     for name, (release, index) in zip(names, origins.values(), strict=True):
         fields.gene_qualities[name] = qualities[release][index]

@@ -6,12 +6,13 @@ from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
 
-from fedmatch.arrays import Array
+from fedmatch.arrays import Array, Arrays
 from fedmatch.datasets.floors import PooledFeatures
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.gene_quality import GeneQuality
+from fedmatch.releases.selection import NO_SELECTION, FeatureSelection
 
 _Result = TypeVar("_Result")
 
@@ -35,6 +36,8 @@ class Permissions(Protocol):
 
     def check_column(self, column: str) -> None: ...
     def check_gene(self, gene: str) -> None: ...
+    def select_allowed_names(self, key: str, names: Sequence[str]) -> tuple[str, ...]:
+        """Return those of `names` that the list `key` allows. It is forbidden if there are none."""
 
 
 class LabelledColumn(NamedTuple):
@@ -56,6 +59,9 @@ class Sender(Protocol):
     def label_column(self, column: str) -> LabelledColumn: ...
     def pool_genes(self, genes: Sequence[str]) -> PooledFeatures:
         """The values are the pooled means that a link to each gene would read."""
+
+    def map_pooled_features(self, function: Callable[[PooledFeatures], _Result], names: Sequence[str]) -> list[_Result]:
+        """Return `function` of each gene or marker. It runs on several threads, and only its results are kept."""
 
 
 class ReceivedRelease(NamedTuple):
@@ -121,11 +127,17 @@ class Imputer(NamedTuple):
 class ReleasedFields:
     """What received releases add to an export."""
 
+    selection: FeatureSelection = NO_SELECTION
+    """What the export asks for."""
     labels: dict[str, LabelField] = field(default_factory=dict)
     """By the sender's column, newest first."""
     imputers: list[Imputer] = field(default_factory=list)
     gene_qualities: dict[str, GeneQuality] = field(default_factory=dict)
     """By the name of the imputed column."""
+    profile_qualities: dict[str, GeneQuality] = field(default_factory=dict)
+    """By the name of each gene or marker with a profile, whether it is selected or not."""
+    missing_set_members: dict[str, list[str]] = field(default_factory=dict)
+    """By the column of each gene set, its genes without a profile."""
 
 
 class Kind(Protocol):
@@ -143,16 +155,18 @@ class Kind(Protocol):
     def get_column(self, request: ReleaseRequest) -> str | None:
         """Return the annotation column that the release reads, if any."""
 
-    def authorize_release(self, request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> None:
-        """Raise `PolicyError` unless the sender may release what `request` names, under its floors."""
+    def authorize_release(
+        self, request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset
+    ) -> ReleaseRequest:
+        """Return the request for `compute_release`, which names all that may leave, or raise `PolicyError`."""
 
     def is_large(self, request: ReleaseRequest) -> bool:
         """Return whether the computation should give way to smaller ones of its kind."""
 
     def compute_release(
-        self, request: ReleaseRequest, sender: Sender, dataset: PreparedDataset, pair_metacells: Array
+        self, request: ReleaseRequest, sender: Sender, dataset: PreparedDataset, result: Arrays
     ) -> ReleaseContent:
-        """Return the content, or raise `ReleaseError`."""
+        """Return the content for the sender's stored `result`, or raise `ReleaseError`."""
 
     def is_valid_content(self, request: ReleaseRequest, content: ReleaseContent, pair_count: int) -> bool:
         """Return whether `content` has exactly the requested form. Both the sender and the receiver check it."""

@@ -11,10 +11,16 @@ import msgspec
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.releases import CONTENT_VERSION, ReleaseContent, ReleaseKind, ReleaseRequest
-from fedmatch.releases import genes, labels
+from fedmatch.releases import gene_profiles, genes, labels, marker_profiles
 from fedmatch.releases.interfaces import Kind, ReceivedRelease, ReceiverCells, ReleasedFields
+from fedmatch.releases.selection import NO_SELECTION, FeatureSelection
 
-KINDS: dict[ReleaseKind, Kind] = {"labels": labels, "genes": genes}
+KINDS: dict[ReleaseKind, Kind] = {
+    "labels": labels,
+    "genes": genes,
+    "gene_profiles": gene_profiles,
+    "marker_profiles": marker_profiles,
+}
 _COMMON_FIELDS = "type", "run_id", "version", "kind"
 
 
@@ -36,9 +42,11 @@ def validate_content(request: ReleaseRequest, content: ReleaseContent, record: R
         raise RejectionError("failed", f"the release does not hold {request.kind} for the run's {pair_count} pairs")
 
 
-def apply_releases(releases: Sequence[ReceivedRelease], cells: ReceiverCells) -> ReleasedFields:
+def apply_releases(
+    releases: Sequence[ReceivedRelease], cells: ReceiverCells, selection: FeatureSelection = NO_SELECTION
+) -> ReleasedFields:
     """Return the fields of `releases`, which are ordered newest first."""
-    fields = ReleasedFields()
+    fields = ReleasedFields(selection)
     for name, kind in KINDS.items():
         kind.apply_releases([release for release in releases if release.request.kind == name], cells, fields)
     return fields

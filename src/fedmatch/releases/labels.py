@@ -10,7 +10,7 @@ import numpy as np
 
 from fedmatch.arrays import Array, Arrays, decode_arrays, describe_arrays, encode_arrays
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.protocol.releases import CONTENT_VERSION, ReleaseContent, ReleaseRequest
+from fedmatch.protocol.releases import CONTENT_VERSION, ReleaseContent, ReleaseRequest, RequestedName
 from fedmatch.protocol.spec import Side
 from fedmatch.releases.interfaces import (
     CellChunk,
@@ -32,7 +32,7 @@ IS_ORDERED = True
 
 class Request(msgspec.Struct, forbid_unknown_fields=True):
     sender: Side
-    names: tuple[str]
+    names: tuple[RequestedName]
     """The annotation column."""
 
 
@@ -40,8 +40,9 @@ def get_column(request: ReleaseRequest) -> str:
     return request.names[0]
 
 
-def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> None:
+def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> ReleaseRequest:
     permissions.check_column(request.names[0])
+    return request
 
 
 def is_large(request: ReleaseRequest) -> bool:
@@ -49,10 +50,10 @@ def is_large(request: ReleaseRequest) -> bool:
 
 
 def compute_release(
-    request: ReleaseRequest, sender: Sender, dataset: PreparedDataset, pair_metacells: Array
+    request: ReleaseRequest, sender: Sender, dataset: PreparedDataset, result: Arrays
 ) -> ReleaseContent:
     column = sender.label_column(request.names[0])
-    codes = column.metacell_codes[pair_metacells]
+    codes = column.metacell_codes[result["pair_metacells"]]
     is_released = (codes >= 0) & (codes < len(column.values))
     if not is_released.any():
         raise ReleaseError(describe_refusal(request.names[0]))
@@ -67,6 +68,7 @@ def is_valid_content(request: ReleaseRequest, content: ReleaseContent, pair_coun
     return (
         describe_arrays(arrays) == {"labels": f"int32[{pair_count}]"}
         and len(set(names)) == len(names)
+        and not content.feature_names
         and set(arrays["labels"].tolist()) - {-1} == set(range(len(names)))
     )
 

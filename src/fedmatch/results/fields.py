@@ -19,6 +19,7 @@ from fedmatch.lineages.unmatched import describe_unmatched_populations
 from fedmatch.releases.gene_quality import UNASSESSED, GeneQuality, describe_unusable_genes
 from fedmatch.releases.interfaces import LabelField, ReceivedRelease
 from fedmatch.releases.kinds import apply_releases
+from fedmatch.releases.selection import NO_SELECTION, FeatureSelection
 from fedmatch.results.cells import Cells, ResultCells
 from fedmatch.results.encoding import CELL_PREFIX, METACELL_PREFIX
 from fedmatch.results.lookup import POSITIONAL_NAMES_KEY
@@ -26,7 +27,7 @@ from fedmatch.results.stored import STATUS_NAMES, StoredResult
 from fedmatch.results.table import PAIR_COLUMN, Column
 from fedmatch.storage.limits import check_memory
 
-SITE_WARNING_KEYS = "filter_warning", "gene_warning"
+SITE_WARNING_KEYS = "filter_warning", "gene_warning", "gene_set_warning"
 """The warnings in `uns["match"]` that the run's record does not hold."""
 _MAX_UNMATCHED_SHARE = 0.25
 """Of the cells that a filter selects. A larger share causes a warning."""
@@ -55,6 +56,16 @@ def _choose_field_name(column: str, taken_names: Container[str]) -> str:
     return name
 
 
+def _tabulate_qualities(qualities: dict[str, GeneQuality]) -> pd.DataFrame:
+    return pd.DataFrame(list(qualities.values()), pd.Index(list(qualities), object), GeneQuality._fields)
+
+
+def _describe_missing_members(members: dict[str, list[str]]) -> str | None:
+    if not (genes := list(dict.fromkeys(gene for names in members.values() for gene in names))):
+        return None
+    return f"the means of the gene sets omit {len(genes)} gene(s) without a profile: {', '.join(genes)}"
+
+
 def _read_cell_values(name: str, cells: Cells) -> Array:
     return cells.arrays[name]
 
@@ -74,6 +85,7 @@ class ResultFields:
         releases: Sequence[ReceivedRelease],
         label_column: str | None,
         has_positional_names: bool = False,
+        selection: FeatureSelection = NO_SELECTION,
     ) -> None:
         """`releases` are ordered newest first. Names that equal their row numbers need no `has_positional_names`."""
         self._result = result
@@ -105,7 +117,7 @@ class ResultFields:
             self.description["notice"] = record.notice_text
         if dataset.lineages is not None:
             self._add_lineages()
-        self._released = apply_releases(releases, self.cells)
+        self._released = apply_releases(releases, self.cells, selection)
         self.imputers = self._released.imputers
         self._add_labels(label_column)
         self._add_gene_qualities()
@@ -179,10 +191,13 @@ class ResultFields:
 
     def _add_gene_qualities(self) -> None:
         """An export with only the genes of earlier versions stays as it was."""
-        qualities = self._released.gene_qualities
+        qualities, profile_qualities = self._released.gene_qualities, self._released.profile_qualities
+        noun = "genes" if self._result.dataset.side == "protein" else "markers"
         if any(quality.status != UNASSESSED for quality in qualities.values()):
-            self.description["imputed_genes"] = pd.DataFrame(
-                list(qualities.values()), pd.Index(list(qualities), object), GeneQuality._fields
-            )
-            if warning := describe_unusable_genes(qualities):
+            self.description[f"imputed_{noun}"] = _tabulate_qualities(qualities)
+            if warning := describe_unusable_genes(qualities, noun):
                 self.description["gene_warning"] = warning
+        if profile_qualities:
+            self.description["profiles"] = _tabulate_qualities(profile_qualities)
+        if warning := _describe_missing_members(self._released.missing_set_members):
+            self.description["gene_set_warning"] = warning

@@ -8,6 +8,7 @@ import anndata
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.spec import PARTNER_SIDES
+from fedmatch.releases.selection import NO_SELECTION, FeatureSelection
 from fedmatch.results.export import check_output_path, write_result
 from fedmatch.results.fields import SITE_WARNING_KEYS, ResultFields
 from fedmatch.results.lookup import POSITIONAL_NAMES_KEY
@@ -46,6 +47,7 @@ def open_fields(
     label_column: str | None = None,
     accept_lost_releases: bool = False,
     offline: bool = False,
+    selection: FeatureSelection = NO_SELECTION,
 ) -> Iterator[ResultFields]:
     layout = load_readable_layout(directory)
     check_result_is_current(layout, run_id, is_offline=offline)
@@ -62,7 +64,8 @@ def open_fields(
             "`fedmatch site export --accept-lost-releases` exports the rest"
         )
     with explain_dataset_loss(layout, result.dataset.digest):  # Its arrays are read on demand.
-        fields = ResultFields(result, releases, label_column, has_positional_names(layout, result.dataset.digest))
+        is_positional = has_positional_names(layout, result.dataset.digest)
+        fields = ResultFields(result, releases, label_column, is_positional, selection)
         if loss:
             fields.description["lost_releases"] = loss
         yield fields
@@ -75,9 +78,10 @@ def load_result(
     *,
     accept_lost_releases: bool = False,
     offline: bool = False,
+    selection: FeatureSelection = NO_SELECTION,
 ) -> anndata.AnnData:
     """Return the result of the site in `directory`, in input order and with the input's cell names."""
-    with open_fields(directory, run_id, label_column, accept_lost_releases, offline) as fields:
+    with open_fields(directory, run_id, label_column, accept_lost_releases, offline, selection) as fields:
         return build_anndata(fields)
 
 
@@ -113,10 +117,11 @@ def export_result(
     accept_lost_releases: bool = False,
     offline: bool = False,
     force: bool = False,
+    selection: FeatureSelection = NO_SELECTION,
     report_progress: ReportProgress = lambda stage, fraction: None,
 ) -> list[str]:
     """Write the result of `load_result` in the format of the suffix of `output_path`. Return its warnings."""
-    opener = open_fields(directory, run_id, label_column, accept_lost_releases, offline)
+    opener = open_fields(directory, run_id, label_column, accept_lost_releases, offline, selection)
     return export_fields(directory, opener, output_path, force, report_progress)
 
 

@@ -7,8 +7,9 @@ from fedmatch.arrays import encode_arrays
 from fedmatch.errors import PolicyError
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.protocol.releases import create_release_request
+from fedmatch.protocol.releases import CONTENT_VERSION, ReleaseContent, create_release_request
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.releases.kinds import KINDS
 from fedmatch.site.governance.atlas_releases import PlainPopulations, PlainSummary
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.message_rules import MESSAGE_RULES, PlainRelease, get_message_rule
@@ -77,14 +78,26 @@ def test_each_policy_key_stops_arrays(sites, site, message_type, key, monkeypatc
 
 @pytest.mark.parametrize("key", MESSAGE_RULES[PlainRelease].policy_keys)
 def test_each_policy_key_stops_a_release(sites, site, key):
-    record, kind = sites.read_record(), "genes" if key == "released_genes" else "labels"
+    record, kind = sites.read_record(), next((name for name in KINDS if key in KINDS[name].POLICY_KEYS), "labels")
     request = create_release_request(record.run_id, record.commits[-1].version, "rna", kind, ("name",))
     site.edit_policy(released_labels=("name",), cell_columns=("name",), released_genes=("name",))
+    site.edit_policy(released_gene_profiles=("*",), released_marker_profiles=("*",))
     site.host.egress.authorize_release(request, record)
     release = PlainRelease(sites.sign_statement(request), None, None, is_cell_column=kind == "labels")
     forbid_key(site, key)
     with pytest.raises((PolicyError, RejectionError), match="policy"):
         site.host.egress.authorize_message(release, "server-1", record)
+
+
+def test_profile_that_the_policy_has_forbidden_since_its_computation_does_not_leave(sites, site):
+    record, genes = sites.read_record(), site.registry.get_catalog().datasets[0].linkable_features[:2]
+    request = create_release_request(record.run_id, record.commits[-1].version, "rna", "gene_profiles", ())
+    content = ReleaseContent(b"", version=CONTENT_VERSION, feature_names=genes)
+    site.edit_policy(released_gene_profiles=genes[:1])
+    with pytest.raises(PolicyError, match="no longer allows 1 of the features"):
+        site.host.egress.authorize_message(
+            PlainRelease(sites.sign_statement(request), None, content), "server-1", record
+        )
 
 
 @pytest.mark.parametrize("key", MESSAGE_RULES[messages.Catalog].policy_keys)

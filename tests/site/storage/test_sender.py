@@ -62,7 +62,7 @@ class Site:
     def compute_release(self, kind, *names, pair_metacells=slice(None)):
         request = ReleaseRequest("0" * 24, "0" * 64, "rna", kind, names)
         pair_metacells = np.arange(self.dataset.shared_metacell_count)[pair_metacells]
-        content = KINDS[kind].compute_release(request, self.sender, self.dataset, pair_metacells)
+        content = KINDS[kind].compute_release(request, self.sender, self.dataset, {"pair_metacells": pair_metacells})
         assert KINDS[kind].is_valid_content(request, content, len(pair_metacells))
         return content
 
@@ -93,7 +93,7 @@ def test_genes_below_the_floors_release_nothing_and_the_others_do_not_depend_on_
     np.testing.assert_array_equal(decode_arrays(part.arrays)["values"][:, 0], whole[::-2, 1])
 
 
-@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("kind", ["labels", "genes"])
 def test_unknown_name_is_reported_without_a_path(site, kind):
     with pytest.raises(ReleaseError, match="'absent'") as error:
         site.compute_release(kind, "absent")

@@ -32,6 +32,7 @@ from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.results import read_record, read_stored_result
 from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
+from fedmatch.system import configure_allocator
 
 
 def _run_atlas_job(layout: SiteLayout, registration: Registration, job: SummaryJob | PopulationJob) -> ReleaseContent:
@@ -71,7 +72,7 @@ def _run_job(layout: SiteLayout, registration: Registration, job: Job) -> JobRes
             f"both copies of the result of run {record.run_id} are lost or unreadable, and no replay can restore them; "
             "submit a new run, or see `fedmatch site export` at that site"
         ) from error
-    return KINDS[job.request.kind].compute_release(job.request, sender, dataset, result.get_pair_metacells())
+    return KINDS[job.request.kind].compute_release(job.request, sender, dataset, result.arrays)
 
 
 def _convert_error(job: Job, error: FedmatchError | OSError) -> Rejected:
@@ -101,6 +102,7 @@ def compute_output(directory: Path, job: Job) -> JobOutput:
 
 if __name__ == "__main__":
     os.nice(int(sys.argv[2]))
+    configure_allocator()
     while header := sys.stdin.buffer.read(FRAME_HEADER_BYTES):
         next_job = msgspec.msgpack.decode(sys.stdin.buffer.read(int.from_bytes(header)), type=Job)
         sys.stdout.buffer.write(encode_frame(compute_output(Path(sys.argv[1]), next_job)))

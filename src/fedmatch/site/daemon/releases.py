@@ -95,7 +95,7 @@ class ReleaseHandler:
 
     def _authorize_request(self, signed_release: Signed, signed_key: Signed) -> tuple[ReleaseJob, RunRecord]:
         request, record = self._verify_request(signed_release, is_sender=True)
-        self._host.egress.authorize_release(request, record)
+        allowed = self._host.egress.authorize_release(request, record)
         verify_recipient_key(self._layout.directory, signed_key, self._get_partner(record), request.digest)
         registry = self._host.registry
         info, rules = registry.find_registration(record.request).info, registry.get_rules(record.request)
@@ -104,7 +104,7 @@ class ReleaseHandler:
                 f"dataset {info.name} was superseded after the site's backup; its steward has to prepare it again"
             )
         is_cell_column = rules.is_cell_column(KINDS[request.kind].get_column(request))
-        return ReleaseJob(info.name, info.digest, request, rules.min_metacell_donors, is_cell_column), record
+        return ReleaseJob(info.name, info.digest, allowed, rules.min_metacell_donors, is_cell_column), record
 
     async def _send_release(self, signed_release: Signed, signed_key: Signed, server: str) -> messages.SiteToServer:
         job, record = await asyncio.to_thread(self._authorize_request, signed_release, signed_key)

@@ -138,18 +138,19 @@ def simulate_run(
 
     try:
         dataset = registry.authorize_run(record.request)
-        for request in requests:
-            egress.authorize_release(request, record)
+        allowed_requests = [egress.authorize_release(request, record) for request in requests]
         egress.authorize_message(registry.get_catalog(), _SERVER)
         reports, pair_metacells = _run_rounds(dataset, record, send_output)
         report_progress("Matching", 1.0)
         finished = replace(record, commits=tuple(Commit(_VERSION, report) for report in reports))
-        for request in requests:
+        loadings = np.zeros((dataset.metacell_components.shape[1], DIMENSION_COUNT), np.float32)  # For their shape.
+        result = {"pair_metacells": pair_metacells, "embedding_mean": loadings[:, 0], "embedding_loadings": loadings}
+        for request, allowed in zip(requests, allowed_requests, strict=True):
             is_cell_column = registry.get_rules(run_request).is_cell_column(KINDS[request.kind].get_column(request))
             sender = DatasetSender(
                 layout, registration, dataset, report_progress, is_dry_run=True, is_cell_column=is_cell_column
             )
-            content = KINDS[request.kind].compute_release(request, sender, dataset, pair_metacells)
+            content = KINDS[request.kind].compute_release(allowed, sender, dataset, result)
             egress.audit_release(request, content, _SERVER, finished)
         if has_atlas:
             names = dict(releases)

@@ -7,7 +7,6 @@ import msgspec
 from prometheus_client import Counter
 
 from fedmatch.arrays import decode_arrays, describe_arrays
-from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError, PolicyError
 from fedmatch.method.schema import check_message
 from fedmatch.pki.encryption import encrypt_message
@@ -71,15 +70,16 @@ class Egress:
                 assert_never(rule.audit_kind)
         return outgoing
 
-    def authorize_release(self, request: ReleaseRequest, record: RunRecord) -> PreparedDataset:
-        """Return the dataset; raise `PolicyError` or `RejectionError` unless the policy allows the release."""
+    def authorize_release(self, request: ReleaseRequest, record: RunRecord) -> ReleaseRequest:
+        """Return the request with the names that may leave, or raise `PolicyError` or `RejectionError`."""
         dataset = self._registry.authorize_run(record.request, is_finished=True)
-        KINDS[request.kind].authorize_release(request, self._registry.get_rules(record.request), dataset)
-        return dataset
+        return KINDS[request.kind].authorize_release(request, self._registry.get_rules(record.request), dataset)
 
     def audit_release(self, request: ReleaseRequest, content: ReleaseContent, server: str, record: RunRecord) -> bytes:
         """Check a release against the policy and its schema, write its audit entry, and return its plaintext."""
-        self.authorize_release(request, record)
+        allowed_names = self.authorize_release(request, record).names
+        if forbidden_names := set(content.feature_names).difference(allowed_names):
+            raise PolicyError(f"the policy no longer allows {len(forbidden_names)} of the features; repeat the request")
         validate_content(request, content, record)
         plaintext = msgspec.msgpack.encode(content)
         self._append_entry(
@@ -91,7 +91,7 @@ class Egress:
             run_id=record.run_id,
             researcher=record.request.researcher,
             round_index=len(record.commits) - 1,
-            names=request.names + content.label_names,
+            names=request.names + content.label_names + content.feature_names,
         )
         return plaintext
 

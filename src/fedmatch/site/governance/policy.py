@@ -1,6 +1,6 @@
 """The site's policy. It fails closed: what the file does not list is forbidden."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
@@ -46,6 +46,10 @@ released_labels = []
 cell_columns = []
 # Genes whose pooled means may be released to the partner of a succeeded run.
 released_genes = []
+# Genes, and markers, that the partner of a succeeded run may get all at once, as their means in up to 64 populations.
+# Whoever knows a patient's profile can tell from thousands of genes that the patient is in the dataset.
+released_gene_profiles = []
+released_marker_profiles = []
 
 # Whether an atlas may align this site with all its others, also those that are no partners. The mean latent scores of
 # up to 64 populations go to the shards, and every site of the atlas gets 32 averages of all sites' populations.
@@ -82,6 +86,8 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cell_columns: tuple[str, ...] = ()
     """The columns that describe cells by the steward's declaration, so they are not tested for describing donors."""
     released_genes: tuple[str, ...] = ()
+    released_gene_profiles: tuple[str, ...] = ()
+    released_marker_profiles: tuple[str, ...] = ()
     atlas_embedding: bool = False
     atlas_populations: bool = False
     min_metacell_size: Annotated[int, msgspec.Meta(ge=2)] = 10
@@ -120,6 +126,13 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def check_gene(self, gene: str) -> None:
         check_allowed(self.released_genes, gene, "the release of gene")
+
+    def select_allowed_names(self, key: str, names: Sequence[str]) -> tuple[str, ...]:
+        """Return the distinct `names` that the list `key` allows, or raise `PolicyError` if there are none."""
+        allowed = set(getattr(self, key))
+        if selected := tuple(name for name in dict.fromkeys(names) if WILDCARD in allowed or name in allowed):
+            return selected
+        raise PolicyError(f"the policy lists none of the dataset's features in {key}")
 
     def check_marker(self, marker: str) -> None:
         check_allowed(self.linkable_features, marker, "the release of marker")

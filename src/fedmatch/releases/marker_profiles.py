@@ -1,0 +1,47 @@
+"""All markers that the policy allows, for the RNA site's cells. `profiles` describes the arrays."""
+
+from collections.abc import Sequence
+from functools import partial
+from typing import Literal
+
+import msgspec
+
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.errors import InputError
+from fedmatch.links.resolve import find_markers
+from fedmatch.protocol.releases import ReleaseRequest
+from fedmatch.releases import profiles
+from fedmatch.releases.expansion import add_columns
+from fedmatch.releases.interfaces import Permissions, ReceivedRelease, ReceiverCells, ReleasedFields
+
+POLICY_KEYS: tuple[str, ...] = ("released_marker_profiles",)
+IS_ORDERED = False
+compute_release, is_valid_content = profiles.compute_release, profiles.is_valid_content
+
+
+class Request(msgspec.Struct, forbid_unknown_fields=True):
+    sender: Literal["protein"]
+    names: tuple[()]
+
+
+def get_column(request: ReleaseRequest) -> None:
+    return None
+
+
+def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> ReleaseRequest:
+    return profiles.authorize_features(request, permissions, dataset, POLICY_KEYS[0])
+
+
+def is_large(request: ReleaseRequest) -> bool:
+    return False
+
+
+def apply_releases(releases: Sequence[ReceivedRelease], cells: ReceiverCells, fields: ReleasedFields) -> None:
+    if releases:
+        content = releases[0].read_content()
+        add_columns(content, partial(find_markers, content.feature_names), fields.selection.markers, (), fields)
+    elif fields.selection.markers:
+        raise InputError(
+            "this site has received no marker profiles in the run; its researcher sends them to the RNA site with "
+            "`fedmatch run impute-proteins`"
+        )
