@@ -1,5 +1,7 @@
 # Worker processes
 
+[Remote workers](remote-workers.md) have since replaced the thread and the socket of each run.
+
 **Problem.** On 32 cores, the busiest site of a burst used 3 while half the machine idled. Its threads spent their time
 handing over the GIL.
 
