@@ -39,6 +39,12 @@ def list_ranges(count: int, length: int) -> list[slice]:
     return [slice(start, min(start + length, count)) for start in range(0, count, length)]
 
 
+def sort_distinct(values: Array) -> Array:
+    """Like `np.unique`, whose hash table is ten times slower for millions of distinct values."""
+    values = np.sort(values)
+    return values[np.r_[True, values[1:] != values[:-1]][: len(values)]]
+
+
 def repeat_in_range(offsets: Array, elements: slice) -> Array:
     """Return the int32 group of each of `elements`. Group `i` has those from `offsets[i]` to `offsets[i + 1]`."""
     first, stop = np.searchsorted(offsets, [elements.start + 1, elements.stop]).tolist()

@@ -8,6 +8,7 @@ import typer
 
 from fedmatch.cli.donors import assign_column
 from fedmatch.cli.options import NodeDirectory, PublishFlag
+from fedmatch.cli.progress import show_progress
 from fedmatch.cli.successors import prepare_successors, print_successor_preview
 from fedmatch.errors import FedmatchError, InputError, UnavailableError
 from fedmatch.system import count_cores
@@ -34,8 +35,9 @@ def withdraw_site_donor(
 ) -> None:
     """Stop all use of a person's cells, delete them for good, and prepare their datasets again without them."""
     from fedmatch.site.daemon.workers.remote.dialer import probe_workers
+    from fedmatch.site.donors.registry import read_registry
     from fedmatch.site.governance.confirmation import check_disks_are_not_in_use, confirm_withdrawals
-    from fedmatch.site.governance.erasure import complete_erasures
+    from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
     from fedmatch.site.governance.withdrawal import withdraw_person
     from fedmatch.site.governance.withdrawal_scope import find_scope
     from fedmatch.site.migration.steps import load_migrated_layout
@@ -54,11 +56,13 @@ def withdraw_site_donor(
             print_successor_preview(layout, registration, person)
         print("Nothing was changed.")
         return
+    is_repeated = read_registry(layout).has_withdrawn_person([person]) and not count_pending_erasures(layout)
+    verb = "An earlier withdrawal has deleted" if is_repeated else "Deleted"
     withdraw_person(layout, person)
     problems = []
-    verb = "Deleted"
     try:
-        complete_erasures(layout)
+        with show_progress() as report_progress:
+            complete_erasures(layout, report_progress)
     except UnavailableError as error:
         problems.append(str(error))
         verb = "Stopped the use of"
@@ -119,7 +123,7 @@ def _check_datasets(layout: "SiteLayout", person: "DonorId", is_dry_run: bool) -
     """
     from fedmatch.site.commands.prepare import restore_dataset
     from fedmatch.site.donors.registry import read_registry
-    from fedmatch.site.governance.erasure import count_intact_copies
+    from fedmatch.site.governance.erasure import is_dataset_lost
     from fedmatch.site.governance.withdrawal_scope import find_scope
     from fedmatch.site.storage.catalog import find_version
     from fedmatch.site.storage.datasets import get_dataset_directories
@@ -132,7 +136,7 @@ def _check_datasets(layout: "SiteLayout", person: "DonorId", is_dry_run: bool) -
         check_source_is_unchanged(layout, registration)
     for version in () if is_dry_run else scope.versions:
         with suppress(FedmatchError, OSError):
-            if not count_intact_copies(get_dataset_directories(layout, version.digest)):
+            if is_dataset_lost(get_dataset_directories(layout, version.digest)):
                 restore_dataset(layout, find_version(layout, version.name, version.digest), thread_count=count_cores())
 
 

@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from xxhash import xxh3_128
 
 from fedmatch.arrays import Array
 from fedmatch.checksums import append_checksum, has_invalid_checksum
@@ -35,6 +36,7 @@ STORED_ORDER_ARRAYS = (
 )
 """With `INPUT_ORDER_ARRAYS` and the cell names, the arrays that hold data of single cells, one in each row."""
 MANIFEST_NAME = "manifest.json"
+_SHA256_LENGTH, _XXH3_LENGTH = 64, 32
 
 
 class Description(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -47,7 +49,7 @@ class Description(msgspec.Struct, frozen=True, omit_defaults=True):
     min_metacell_donors: int
     linkable_features: tuple[str, ...]
     checksums: dict[str, str]
-    """The SHA-256 of the data type, shape and content of each array."""
+    """The SHA-256 of the data type, shape and content of each array; their XXH3-128 in a redacted dataset."""
     floors: Floors | None = None
     shared_metacell_count: int | None = None
     source_hash: bytes | None = None
@@ -59,7 +61,14 @@ class Description(msgspec.Struct, frozen=True, omit_defaults=True):
     lineage_floor: LineageFloor | None = None
 
     def compute_digest(self, secret: bytes, format_version: int = FORMAT_VERSION) -> str:
-        return hmac.new(secret, msgspec.json.encode([format_version, self], order="sorted"), "sha256").hexdigest()
+        content = msgspec.json.encode([format_version, self.split_checksums()[0]], order="sorted")
+        return hmac.new(secret, content, "sha256").hexdigest()
+
+    def split_checksums(self) -> tuple["Description", dict[str, str]]:
+        """Return it without the second word of the checksums that `write_blocks` has returned, and those words."""
+        words = {name: checksum.split() for name, checksum in self.checksums.items()}
+        description = msgspec.structs.replace(self, checksums={name: items[0] for name, items in words.items()})
+        return description, {name: items[1] for name, items in words.items() if len(items) > 1}
 
 
 class _Header(msgspec.Struct, frozen=True):
@@ -73,6 +82,8 @@ class _Manifest(_Header, frozen=True):
     source_path: str
     options: PrepareOptions
     interpretation: Interpretation | None = None
+    fast_checksums: dict[str, str] = {}
+    """The XXH3-128 of the same bytes as `Description.checksums`, which a reader verifies five times as fast."""
 
 
 def _create_empty_array() -> Array:
@@ -235,29 +246,42 @@ class PreparedDataset:
         return self.coordinates
 
 
-def _start_checksum(data_type: np.dtype[Any], shape: tuple[int, ...]) -> "hashlib._Hash":
-    return hashlib.sha256(msgspec.json.encode([data_type.str, shape]))
+def start_checksum(data_type: np.dtype[Any], shape: tuple[int, ...], length: int) -> "hashlib._Hash | xxh3_128":
+    """The `length` of the checksum in hexadecimal digits selects the algorithm."""
+    header = msgspec.json.encode([data_type.str, shape])
+    return hashlib.sha256(header) if length == _SHA256_LENGTH else xxh3_128(header)
 
 
-def _compute_checksum(array: Array) -> str:
-    checksum = _start_checksum(array.dtype, array.shape)
+def _has_checksum(array: Array, expected: str) -> bool:
+    checksum = start_checksum(array.dtype, array.shape, len(expected))
     checksum.update(array.data)
-    return checksum.hexdigest()
+    return checksum.hexdigest() == expected
 
 
 def write_blocks(
-    directory: Path, name: str, data_type: np.dtype[Any], shape: tuple[int, ...], blocks: Iterable[Array]
+    directory: Path,
+    name: str,
+    data_type: np.dtype[Any],
+    shape: tuple[int, ...],
+    blocks: Iterable[Array],
+    *,
+    has_digest: bool = True,
 ) -> str:
-    """Durably write the array that consists of the consecutive `blocks`, and return its checksum."""
-    path, checksum = directory / f"{name}.npy", _start_checksum(data_type, shape)
+    """Durably write the array that consists of the consecutive `blocks`.
+
+    Return its SHA-256 if it is part of a dataset that `has_digest`, and then its XXH3-128, as the words of one text.
+    """
+    path, lengths = directory / f"{name}.npy", (_SHA256_LENGTH, _XXH3_LENGTH) if has_digest else (_XXH3_LENGTH,)
+    checksums = [start_checksum(data_type, shape, length) for length in lengths]
     with path.open("wb") as file:  # `np.save` ignores an error in writing its last buffer.
         header = {"descr": np.lib.format.dtype_to_descr(data_type), "fortran_order": False, "shape": shape}
         np.lib.format.write_array_header_1_0(file, header)
         for block in map(np.ascontiguousarray, blocks):
             file.write(block.data)
-            checksum.update(block.data)
+            for checksum in checksums:
+                checksum.update(block.data)
     sync_path(path)
-    return checksum.hexdigest()
+    return " ".join(checksum.hexdigest() for checksum in checksums)
 
 
 def write_array(directory: Path, name: str, array: Array) -> str:
@@ -291,8 +315,10 @@ def write_manifest(
     options: PrepareOptions,
     interpretation: Interpretation | None,
 ) -> None:
-    digest = description.compute_digest(secret)
-    manifest = _Manifest(FORMAT_VERSION, digest, secret, description, str(source_path), options, interpretation)
+    digest, (description, checksums) = description.compute_digest(secret), description.split_checksums()
+    manifest = _Manifest(
+        FORMAT_VERSION, digest, secret, description, str(source_path), options, interpretation, checksums
+    )
     _store_manifest(directory, manifest)
 
 
@@ -306,6 +332,8 @@ def write_edited_manifest(
     manifest = msgspec.structs.replace(
         manifest, description=description, digest=digest, options=options or manifest.options
     )
+    if "checksums" in description_fields:
+        manifest = msgspec.structs.replace(manifest, fast_checksums={})
     _store_manifest(directory, manifest)
 
 
@@ -321,7 +349,8 @@ def load_dataset(directory: Path, open_array: Callable[[str, str], Any] | None =
     try:
         manifest = _read_manifest(directory)
         format_version, description = manifest.format_version, manifest.description
-        arrays = {name: (open_array or map_array)(name, checksum) for name, checksum in description.checksums.items()}
+        checksums = {name: manifest.fast_checksums.get(name, item) for name, item in description.checksums.items()}
+        arrays = {name: (open_array or map_array)(name, checksum) for name, checksum in checksums.items()}
     except (OSError, EOFError, ValueError, msgspec.DecodeError) as error:
         raise InputError(f"cannot load the prepared dataset {directory}: {error}; prepare it again") from error
     fields: dict[str, Any] = msgspec.structs.asdict(description) | arrays
@@ -347,7 +376,7 @@ def load_dataset(directory: Path, open_array: Callable[[str, str], Any] | None =
 def verify_dataset(dataset: PreparedDataset) -> None:
     """Raise InputError unless every array of `dataset` has the checksum that its digest covers."""
     for name, checksum in dataset.checksums.items():
-        if _compute_checksum(getattr(dataset, name)) != checksum:
+        if not _has_checksum(getattr(dataset, name), checksum):
             raise InputError(
                 f"the prepared dataset {dataset.directory} is corrupt: {name}.npy fails its checksum; prepare it again"
             )

@@ -5,7 +5,6 @@ memory and is verified there, and no file stays open. See journal/dataset-integr
 """
 
 import errno
-import hashlib
 import weakref
 from collections.abc import Callable, Sequence
 from math import prod
@@ -13,12 +12,11 @@ from pathlib import Path
 from tokenize import TokenError
 from typing import Any, BinaryIO, NamedTuple, TypeVar, cast
 
-import msgspec
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.prepared import PreparedDataset, load_dataset
+from fedmatch.datasets.prepared import PreparedDataset, load_dataset, start_checksum
 from fedmatch.errors import UnavailableError
 
 _CHUNK_BYTES = 64 << 10
@@ -39,7 +37,7 @@ def raise_resource_error(error: BaseException | None) -> None:
 
 
 class _Index(NamedTuple):
-    """What a file held when it matched its SHA-256."""
+    """What a file held when it matched its checksum."""
 
     data_type: np.dtype[Any]
     shape: tuple[int, ...]
@@ -52,7 +50,7 @@ class _Index(NamedTuple):
 
 
 def _build_index(file: BinaryIO, checksum: str) -> _Index:
-    """Read a whole .npy file; raise `ValueError` unless it has the SHA-256 `checksum`."""
+    """Read a whole .npy file; raise `ValueError` unless it has the `checksum`."""
     if np.lib.format.read_magic(file) != (1, 0):
         raise ValueError("its header has an unknown version")
     try:
@@ -60,7 +58,7 @@ def _build_index(file: BinaryIO, checksum: str) -> _Index:
     except (TokenError, SyntaxError, TypeError) as error:
         raise ValueError("its header is malformed") from error
     index = _Index(data_type, shape, file.tell(), [])
-    actual = hashlib.sha256(msgspec.json.encode([data_type.str, shape]))
+    actual = start_checksum(data_type, shape, len(checksum))
     while chunk := file.read(_CHUNK_BYTES):
         actual.update(chunk)
         index.chunk_checksums.append(xxh3_64_intdigest(chunk))
@@ -89,13 +87,13 @@ def _read_range(file: BinaryIO, index: _Index, start: int, stop: int) -> Array:
 class ArrayFile:
     """An array with equal copies in `paths`. Its methods are thread-safe and return read-only arrays.
 
-    The first use reads a whole copy, compares it with the SHA-256 `checksum`, and keeps a fast checksum of each chunk
+    The first use reads a whole copy, compares it with `checksum`, and keeps a checksum of each chunk
     for the later reads. A read that finds a copy damaged calls `on_damage` and continues with the next copy.
     """
 
     def __init__(self, paths: Sequence[Path], checksum: str, on_damage: Callable[[], object]) -> None:
         self.paths = tuple(paths)
-        self._checksum, self._on_damage = checksum, on_damage
+        self._checksum, self._on_damage = checksum.split()[-1], on_damage
         self._index: _Index | None = None
         self._get_loaded_array: Callable[[], Array | None] = lambda: None
 

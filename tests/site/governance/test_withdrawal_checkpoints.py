@@ -3,7 +3,7 @@
 import pytest
 
 from fedmatch.cli.withdraw import withdraw_site_donor
-from fedmatch.site.governance.erasure import redact_result
+from fedmatch.site.governance.erasure import ResultRedactor
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.results import load_stored_result, read_record
 from fedmatch.site.storage.runs import RunStorage
@@ -23,5 +23,5 @@ def test_withdrawal_deletes_the_checkpoints_and_keeps_the_result(tmp_path, relea
     assert load_stored_result(layout.directory, run_id).record.run_id == run_id
 
     storage.write_checkpoint(run_id, checkpoint)  # As after a withdrawal with an earlier release.
-    redact_result(layout, read_record(layout, run_id))
+    ResultRedactor(layout).redact_result(read_record(layout, run_id))
     assert not list(layout.directory.glob(f"*/checkpoints/{run_id}"))

@@ -5,6 +5,7 @@ import shutil
 import stat
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import PurePath
 
 import numpy as np
@@ -17,9 +18,11 @@ from fedmatch.site.commands import prepare
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.storage import datasets
 from fedmatch.site.storage.datasets import lock_datasets, lock_withdrawals
 from fedmatch.site.storage.restores import end_restored_state
 from fedmatch.site.storage.secret import create_secret_store, load_site_secret
+from fedmatch.storage.files import is_locked, lock_file
 from tests.site.donors.runs import store_run
 from tests.site.governance.cohorts import ALL_COUNTS, PERSON_COUNT, REMAINING_COUNTS, create_other_cohort, get_persons
 from tests.system.commands import wait_until
@@ -121,14 +124,30 @@ def test_dataset_stops_while_a_backup_delays_the_deletion(site, cohort):
     assert site.count_cells("blood", 0) == site.count_cells("blood") == REMAINING_COUNTS
 
 
-@pytest.mark.xfail(strict=True, raises=BlockingIOError, reason="the import takes the lock of withdrawals first")
 def test_import_that_waits_for_a_backup_delays_no_tombstone(site, cohort, monkeypatch):
     def lock_after_backup(layout):
         with lock_withdrawals(layout, is_blocking=False):  # A withdrawal needs it for its tombstone.
+            waits.append(layout)
             return lock_datasets(layout)
 
-    monkeypatch.setattr(prepare, "lock_datasets", lock_after_backup)
+    waits = []
+    for module in (prepare, datasets):
+        monkeypatch.setattr(module, "lock_datasets", lock_after_backup)
     site.prepare_cells("blood", cohort)
+    assert waits
+
+
+def test_import_that_waits_for_a_withdrawal_leaves_it_the_datasets(site, monkeypatch):
+    def lock_after_withdrawal(layout, *, is_blocking=True):
+        if is_blocking:
+            with lock_file(layout.directory / "datasets.lock", is_blocking=False):
+                withdrawal.close()
+        return lock_withdrawals(layout, is_blocking=is_blocking)
+
+    (withdrawal := ExitStack()).enter_context(lock_withdrawals(site.layout))
+    monkeypatch.setattr(datasets, "lock_withdrawals", lock_after_withdrawal)
+    with datasets.lock_datasets_and_withdrawals(site.layout):
+        assert all(is_locked(site.layout.directory / name) for name in ("datasets.lock", "withdrawal.lock"))
 
 
 def test_loss_of_the_secret_does_not_prevent_the_deletion(site, cohort):

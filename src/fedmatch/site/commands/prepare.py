@@ -40,7 +40,7 @@ from fedmatch.site.storage.catalog import (
     write_registration,
 )
 from fedmatch.site.storage.cells import delete_unreferenced_cells, get_manifest
-from fedmatch.site.storage.datasets import lock_datasets, lock_withdrawals, open_dataset, stage_dataset
+from fedmatch.site.storage.datasets import lock_datasets, lock_datasets_and_withdrawals, open_dataset, stage_dataset
 from fedmatch.site.storage.generations import create_generation
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.secret import load_site_secret
@@ -153,8 +153,7 @@ def register_version(
                 nullcontext(lambda _: None)
                 if plan.keeps_dataset
                 else stage_dataset(layout, dataset.directory) as install_copies,
-                lock_withdrawals(layout),
-                lock_datasets(layout),
+                lock_datasets_and_withdrawals(layout),
             ):
                 if not is_current():
                     continue

@@ -18,7 +18,7 @@ from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.donors.tokens import read_withdrawal_keys
-from fedmatch.site.governance.erasure import complete_erasures, is_redacted, redact_result
+from fedmatch.site.governance.erasure import ResultRedactor, complete_erasures, is_redacted
 from fedmatch.site.governance.withdrawal import repeat_withdrawals
 from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.storage.layout import SiteLayout
@@ -68,6 +68,7 @@ class ErasureWorker:
         self._result_changes = ChangeDetector(self._result_roots)
         self._redacted_times: dict[str, list[int]] = {}
         """For each run of a dataset with a withdrawal, the change times of its files before its last redaction."""
+        self._redactor = ResultRedactor(layout)
         self._failed_keys: set[WithdrawalKey] = set()
         self._retry_time = 0.0
         """When to try again to restore the tombstone of `_failed_keys`."""
@@ -112,6 +113,7 @@ class ErasureWorker:
             if is_sweep:
                 self._sweep_files()
             self._update_pending_runs()
+            self._redactor = ResultRedactor(self._layout)  # This frees its mask.
         if self._unpublished_run_ids:
             self._catch_up.restrictions.add_run_removals(self._unpublished_run_ids)
             self._unpublished_run_ids.clear()
@@ -164,7 +166,7 @@ class ErasureWorker:
                 if not is_redacted(self._layout, digest):
                     return
                 self._redacted_times[record.run_id] = self._read_result_times(record.run_id)
-                redact_result(self._layout, record)
+                self._redactor.redact_result(record)
             self._pending_run_ids.discard(record.run_id)
 
     def _add_notices(self, record: RunRecord, digest: str) -> None:

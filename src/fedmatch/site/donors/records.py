@@ -128,7 +128,7 @@ class ErasedCells(Tombstone, frozen=True):
     def compress_arrays(rows: Array, cell_hashes: Array, feature_names: Sequence[str]) -> bytes:
         arrays: Arrays = {"rows": rows.astype(np.int32), "cell_hashes": cell_hashes.view(np.int64)}
         arrays["feature_names"] = np.frombuffer(msgspec.json.encode(feature_names), np.uint8)
-        return zlib.compress(encode_arrays(arrays))
+        return zlib.compress(encode_arrays(arrays), level=0)  # The hashes are random, and most of the bytes.
 
     def _decode_arrays(self) -> Arrays:
         return decode_arrays(zlib.decompress(self.compressed_arrays))

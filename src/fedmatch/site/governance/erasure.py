@@ -8,12 +8,11 @@ A step takes `lock_datasets` only if it has work to do, because a backup holds t
 import re
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from functools import partial
+from functools import lru_cache, partial
 from pathlib import Path
 
-import numpy as np
-
-from fedmatch.datasets.redaction import write_redacted_dataset
+from fedmatch.arrays import Array
+from fedmatch.datasets.redaction import find_erased_cells, measure_redacted_size, write_redacted_dataset
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.protocol.records import RunRecord
@@ -25,6 +24,7 @@ from fedmatch.site.governance.audit import list_audited_erasures, write_erasure_
 from fedmatch.site.governance.removal import list_runs, select_dataset_runs
 from fedmatch.site.migration.sheets import erase_withdrawn_rows
 from fedmatch.site.storage.catalog import (
+    ReportProgress,
     create_catalog_store,
     delete_registration,
     list_all_registrations,
@@ -56,6 +56,7 @@ from fedmatch.site.storage.tombstones import (
     replicate_tombstones,
 )
 from fedmatch.storage.files import delete_path, lock_file
+from fedmatch.storage.limits import check_disk_space
 
 _SHARING_RECORD_NAME = re.compile(r"\.?(protein|rna)-[0-9a-f]{64}")
 
@@ -122,18 +123,29 @@ def _delete_temporary_registrations(layout: SiteLayout) -> None:
             delete_path(path)
 
 
-def redact_result(layout: SiteLayout, record: RunRecord) -> None:
-    """Erase the cells of withdrawn donors from the run's result, and delete the checkpoints, which aggregate them.
+class ResultRedactor:
+    """Finds the erased cells of a dataset once for consecutive runs, and keeps a byte for each of its cells."""
 
-    No round and no result can be computed from a redacted dataset, so nothing would read those checkpoints.
-    """
-    storage = RunStorage(layout)
-    for digest in map(record.request.spec.get_dataset, SIDES):
-        if list_withdrawals(layout, digest):
-            if storage.has_result(record.run_id):
-                cell_order, rows = open_dataset(layout, digest).cell_order, read_withdrawn_rows(layout, digest)
-                storage.redact_result(record.run_id, np.isin(cell_order, rows))
-            storage.delete_checkpoints(record.run_id)  # Until its redaction, a result of release 0.1.0 needs one.
+    def __init__(self, layout: SiteLayout) -> None:
+        self._layout, self._storage = layout, RunStorage(layout)
+        self._find_cells = lru_cache(maxsize=1)(partial(self._read_erased_cells, layout))
+
+    @staticmethod
+    def _read_erased_cells(layout: SiteLayout, digest: str, withdrawal_count: int) -> Array:
+        """`withdrawal_count` is part of the cache's key."""
+        return find_erased_cells(open_dataset(layout, digest), read_withdrawn_rows(layout, digest))
+
+    def redact_result(self, record: RunRecord) -> None:
+        """Erase the cells of withdrawn donors from the run's result, and delete the checkpoints, which aggregate them.
+
+        No round and no result can be computed from a redacted dataset, so nothing would read those checkpoints.
+        """
+        for digest in map(record.request.spec.get_dataset, SIDES):
+            if withdrawals := list_withdrawals(self._layout, digest):
+                if self._storage.has_result(record.run_id):
+                    self._storage.redact_result(record.run_id, self._find_cells(digest, len(withdrawals)))
+                # Until its redaction, a result of release 0.1.0 needs one.
+                self._storage.delete_checkpoints(record.run_id)
 
 
 def _list_outdated_directories(layout: SiteLayout, digest: str) -> list[Path]:
@@ -158,6 +170,14 @@ def _explain_failed_redaction(layout: SiteLayout, digest: str) -> Iterator[None]
         ) from error
 
 
+def is_dataset_lost(directories: Sequence[Path]) -> bool:
+    """Return whether some array has no intact copy. This reads a second copy only if the first is damaged."""
+    try:
+        return not all(any(map(file.is_copy_intact, file.paths)) for file in open_copies(directories).files.values())
+    except DamagedDatasetError:
+        return True
+
+
 def count_intact_copies(directories: Sequence[Path]) -> int:
     """Read the dataset in `directories` completely, and return the lowest number of intact copies of an array."""
     try:
@@ -167,7 +187,9 @@ def count_intact_copies(directories: Sequence[Path]) -> int:
     return min(sum(map(file.is_copy_intact, file.paths)) for file in files)
 
 
-def _install_redacted_copies(layout: SiteLayout, digest: str, outdated_directories: Sequence[Path]) -> None:
+def _install_redacted_copies(
+    layout: SiteLayout, digest: str, outdated_directories: Sequence[Path], report_progress: Callable[[float], None]
+) -> None:
     """Raise `DamagedDatasetError` unless the redacted dataset is intact afterwards."""
     directories = get_dataset_directories(layout, digest)
     if (copy_count := count_intact_copies(directories)) == len(directories):
@@ -176,18 +198,24 @@ def _install_redacted_copies(layout: SiteLayout, digest: str, outdated_directori
         with suppress(DamagedDatasetError), create_scratch_directory(layout) as scratch_directory:
             # The arrays that no redaction changes have a copy in every directory.
             dataset = open_copies([directory, *outdated_directories, *directories]).create_view()
+            sizes = dict.fromkeys(layout.dataset_roots, measure_redacted_size(dataset))
+            check_disk_space(sizes, f"the copy of dataset {digest[:12]} without the donor")
             record_erased_cells(layout, dataset)  # It covers at least the withdrawals that name `directories`.
+            report_progress(0.1)
             write_redacted_dataset(dataset, read_withdrawn_rows(layout, digest), scratch_directory / digest)
+            report_progress(0.6)
             with stage_dataset(layout, scratch_directory / digest) as install_copies:
                 install_copies(directories[0].name)
+            report_progress(0.8)
             if count_intact_copies(directories) < len(directories):
                 raise UnavailableError(f"a redacted copy of dataset {digest} has failed its verification")
+            report_progress(1.0)
             return
     if not copy_count:
         raise DamagedDatasetError(f"no stored version of dataset {digest} is intact")
 
 
-def _redact_dataset(layout: SiteLayout, digest: str) -> None:
+def _redact_dataset(layout: SiteLayout, digest: str, report_progress: ReportProgress) -> None:
     """The outdated directories are deleted last, so that their existence marks the work as incomplete."""
     if is_redacted(layout, digest) and not has_columns(layout, digest):
         return
@@ -195,9 +223,11 @@ def _redact_dataset(layout: SiteLayout, digest: str) -> None:
         delete_columns(layout, digest)
         if not (outdated_directories := _list_outdated_directories(layout, digest)):
             return
-        _install_redacted_copies(layout, digest, outdated_directories)
-        for record in select_dataset_runs(list_runs(layout), {digest}):
-            redact_result(layout, record)
+        _install_redacted_copies(layout, digest, outdated_directories, partial(report_progress, "Erasing cells"))
+        records, redactor = select_dataset_runs(list_runs(layout), {digest}), ResultRedactor(layout)
+        for count, record in enumerate(records, 1):
+            redactor.redact_result(record)
+            report_progress("Erasing from results", count / len(records))
         for directory in outdated_directories:
             delete_path(directory)
 
@@ -256,7 +286,7 @@ def _list_withdrawn_digests(layout: SiteLayout) -> list[str]:
     return sorted({withdrawal.digest for withdrawal in list_withdrawals(layout)})
 
 
-def complete_erasures(layout: SiteLayout) -> None:
+def complete_erasures(layout: SiteLayout, report_progress: ReportProgress = lambda stage, fraction: None) -> None:
     """Carry out every step, also after one has failed; then raise `UnavailableError` if any has.
 
     Deletion comes first, because it frees the space that the other steps need on a full disk.
@@ -271,7 +301,10 @@ def complete_erasures(layout: SiteLayout) -> None:
         replicate_tombstones,
         _delete_withdrawn_partitions,
         _delete_unregistered_partitions,
-        *(partial(_redact_dataset, digest=digest) for digest in _list_withdrawn_digests(layout)),
+        *(
+            partial(_redact_dataset, digest=digest, report_progress=report_progress)
+            for digest in _list_withdrawn_digests(layout)
+        ),
         erase_withdrawn_rows,
         _audit_erasures,
     ]

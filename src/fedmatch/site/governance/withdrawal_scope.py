@@ -5,10 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedmatch.arrays import sort_distinct
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.site.donors.records import Attribution, DonorId, ErasedCells
 from fedmatch.site.donors.registry import Registry, read_registry
-from fedmatch.site.donors.rows import read_row_donors
+from fedmatch.site.donors.rows import iterate_cell_donors
 from fedmatch.site.storage.catalog import Registration, list_all_registrations, list_registrations
 from fedmatch.site.storage.datasets import list_stored_directories, open_dataset
 from fedmatch.site.storage.layout import SiteLayout
@@ -40,12 +41,13 @@ def _count_cells(
     layout: SiteLayout, attribution: Attribution, values: set[str], erased: list[ErasedCells]
 ) -> int | None:
     erased = [item for item in erased if item.digest == attribution.digest and values.intersection(item.aliases)]
-    erased_count = len(np.unique(np.concatenate([item.rows for item in erased]))) if erased else 0
+    erased_count = len(sort_distinct(np.concatenate([item.rows for item in erased]))) if erased else 0
     if not (values := values.intersection(attribution.donors).difference(*(item.aliases for item in erased))):
         return erased_count
     with suppress(DamagedDatasetError):
-        indices, names = read_row_donors(layout, attribution, open_dataset(layout, attribution.digest))
-        return erased_count + int(np.isin(indices, [names.index(value) for value in values]).sum())
+        is_counted = np.array([*(value in values for value in attribution.donors), False])
+        blocks = iterate_cell_donors(layout, attribution, open_dataset(layout, attribution.digest))
+        return erased_count + sum(int(np.count_nonzero(is_counted.take(donors))) for _, donors in blocks)
     return None
 
 

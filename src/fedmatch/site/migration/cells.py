@@ -30,7 +30,7 @@ from fedmatch.site.migration.sources import (
 from fedmatch.site.storage.catalog import Registration, attach_manifest, read_registration, write_registration
 from fedmatch.site.storage.datasets import (
     lock_datasets,
-    lock_withdrawals,
+    lock_datasets_and_withdrawals,
     open_dataset,
     read_withdrawn_rows,
     stage_dataset,
@@ -141,6 +141,6 @@ def import_version(layout: SiteLayout, version: Registration, thread_count: int)
                 raise
             _restore_version(layout, staging, version)
             return
-        with lock_withdrawals(layout), lock_datasets(layout):
+        with lock_datasets_and_withdrawals(layout):
             if list_withdrawals(layout, version.info.digest) == withdrawals:
                 _commit_manifest(layout, staging, version, manifest)

@@ -6,12 +6,12 @@ that comes back from a backup is therefore never read.
 
 import logging
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
 
-from fedmatch.arrays import Array
+from fedmatch.arrays import Array, sort_distinct
 from fedmatch.datasets.prepared import MANIFEST_NAME, PreparedDataset
 from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset, raise_resource_error
 from fedmatch.errors import InputError
@@ -40,6 +40,22 @@ def lock_datasets(layout: SiteLayout) -> AbstractContextManager[None]:
 def lock_withdrawals(layout: SiteLayout, *, is_blocking: bool = True) -> AbstractContextManager[None]:
     """Exclude the search of a withdrawal, so that it misses no new dataset. Take it before `lock_datasets`."""
     return lock_file(layout.directory / "withdrawal.lock", is_blocking=is_blocking)
+
+
+@contextmanager
+def lock_datasets_and_withdrawals(layout: SiteLayout) -> Iterator[None]:
+    """Hold both locks. It waits for either without the other, so a long backup delays no withdrawal's tombstone."""
+    while True:
+        with lock_datasets(layout), ExitStack() as stack:
+            try:
+                stack.enter_context(lock_withdrawals(layout, is_blocking=False))
+            except BlockingIOError:
+                pass
+            else:
+                yield
+                return
+        with lock_withdrawals(layout):
+            pass
 
 
 def get_dataset_directories(layout: SiteLayout, digest: str) -> list[Path]:
@@ -99,7 +115,7 @@ def open_dataset(layout: SiteLayout, digest: str) -> PreparedDataset:
 def read_withdrawn_rows(layout: SiteLayout, digest: str) -> Array:
     """Return the ascending input rows of the cells that are erased in the dataset `digest`, once it opens."""
     rows = [cells.rows for cells in read_tombstones(layout, ErasedCells).values() if cells.digest == digest]
-    return np.unique(np.concatenate(rows)) if rows else np.zeros(0, np.int32)
+    return sort_distinct(np.concatenate(rows)) if rows else np.zeros(0, np.int32)
 
 
 def list_file_names(dataset: VerifiedDataset) -> list[str]:
