@@ -11,7 +11,7 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_scalar_exponential
 from fedmatch.numerics.embedding import DIMENSION_COUNT
-from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_kernel
+from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined, compile_kernel
 from fedmatch.numerics.linear_algebra import sum_rows
 from fedmatch.numerics.vectors import MIN_SCALE, add_product, normalize_rows, transform_rows
 from fedmatch.releases.interfaces import CellChunk, ReceiverCells
@@ -91,42 +91,48 @@ def fit_label_model(pair_codes: Array, cells: ReceiverCells) -> Array:
     return _fit_coefficients(_compute_features(embedding), codes, weights, len(counts))
 
 
+@compile_inlined
+def _load_features(embedding: Array, features: Array, norms: Array) -> None:
+    """Like `_compute_features`, for at most a tile of cells. The last row of `features` is 1 already."""
+    norms.fill(0)
+    for column in range(DIMENSION_COUNT):
+        values = features[column]
+        for cell in range(len(embedding)):
+            values[cell] = embedding[cell, column]
+        for cell in range(len(norms)):
+            norms[cell] += values[cell] * values[cell]
+    for cell in range(len(norms)):
+        norm = np.sqrt(norms[cell])
+        norms[cell] = norm if norm > np.float32(MIN_SCALE) else np.float32(np.inf)
+    for column in range(DIMENSION_COUNT):
+        values = features[column]
+        for cell in range(len(norms)):
+            values[cell] /= norms[cell]
+
+
 @compile_borrowing
 def _score_tiles(
-    embedding: Array, codes: Array, coefficients: Array, features: Array, logits: Array, probabilities: Array
+    embedding: Array, codes: Array, coefficients: Array, features: Array, logits: Array, sums: Array, scores: Array
 ) -> None:
-    """Like `_predict_labels`, for tiles of cells that stay in the cache. `features` and `logits` are scratch memory."""
-    sums = features[-1]
+    """Like `_predict_labels`, for tiles of cells that stay in the cache. `features` to `sums` are scratch memory."""
     for start in range(0, len(codes), _TILE_SIZE):
-        count = min(_TILE_SIZE, len(codes) - start)
-        for cell in range(count):
-            for column in range(DIMENSION_COUNT):
-                features[column, cell] = embedding[start + cell, column]
-        sums[:] = 0
-        for column in range(DIMENSION_COUNT):
-            for cell in range(_TILE_SIZE):
-                sums[cell] += features[column, cell] * features[column, cell]
-        for cell in range(_TILE_SIZE):
-            norm = np.sqrt(sums[cell])
-            sums[cell] = norm if norm > np.float32(MIN_SCALE) else np.float32(np.inf)
-        for column in range(DIMENSION_COUNT):
-            for cell in range(_TILE_SIZE):
-                features[column, cell] /= sums[cell]
-        sums[:] = 1
-        logits[:] = 0
+        _load_features(embedding[start : start + _TILE_SIZE], features, sums)
+        for label in range(len(logits)):
+            logits[label].fill(0)
         add_product(coefficients, features, logits)
-        sums[:] = 0
-        for row in logits:
-            for cell in range(_TILE_SIZE):
-                row[cell] = compute_scalar_exponential(row[cell])
-                sums[cell] += row[cell]
-        for cell in range(count):
-            probabilities[start + cell] = logits[max(codes[start + cell], 0), cell] / sums[cell]
+        sums.fill(0)
+        for label in range(len(logits)):
+            values = logits[label]
+            for cell in range(len(sums)):
+                values[cell] = compute_scalar_exponential(values[cell])
+                sums[cell] += values[cell]
+        for cell in range(min(_TILE_SIZE, len(codes) - start)):
+            scores[start + cell] = logits[max(codes[start + cell], 0), cell] / sums[cell]
 
 
 def compute_probabilities(coefficients: Array, embedding: Array, codes: Array) -> Array:
     """Return the float32 probability of each cell's element of the int32 `codes`; an arbitrary one for -1."""
-    features, logits = (allocate_aligned((count, _TILE_SIZE), np.float32) for count in coefficients.shape[::-1])
-    features[:], probabilities = 0, np.empty(len(codes), np.float32)
-    _score_tiles(embedding, codes, coefficients, features, logits, probabilities)
+    features, logits, sums = (allocate_aligned((rows, _TILE_SIZE), np.float32) for rows in (*coefficients.T.shape, 1))
+    features[:], probabilities = 1, np.empty(len(codes), np.float32)
+    _score_tiles(embedding, codes, coefficients, features, logits, sums[0], probabilities)
     return probabilities

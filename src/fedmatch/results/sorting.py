@@ -20,7 +20,8 @@ class RowSorter:
         self._file, self._blocks, self._data_types = file, blocks, [np.dtype(np.int32), *data_types]
         self._item_offsets = np.cumsum([0, *(data_type.itemsize for data_type in self._data_types)]).tolist()
         self._row_counts, self._lock = [0] * len(blocks), threading.Lock()
-        self._buffers = [np.empty(blocks[0].stop if blocks else 0, data_type) for data_type in self._data_types]
+        self._buffers = [np.empty((2, blocks[0].stop if blocks else 0), data_type) for data_type in self._data_types]
+        """For a block before and after its sorting. New memory would cost more than the sorting."""
 
     def _get_offset(self, block: slice, array_index: int) -> int:
         region_offset = (self._blocks[-1].stop - block.stop) * self._item_offsets[-1]
@@ -42,12 +43,12 @@ class RowSorter:
                 self._row_counts[index] += stop - start
 
     def pop_block(self, block: slice) -> list[Array]:
-        """Return the arrays of `block`, which must be the first remaining one."""
-        rows, *arrays = buffers = [buffer[: block.stop - block.start] for buffer in self._buffers]
+        """Return the arrays of `block`, which must be the first remaining one. The next call overwrites them."""
+        (rows, _), *arrays = buffers = [buffer[:, : block.stop - block.start] for buffer in self._buffers]
         self._file.seek(offset := self._get_offset(block, 0))
-        for buffer in buffers:
+        for buffer, _ in buffers:
             self._file.readinto(buffer.view(np.uint8).data)  # type: ignore[attr-defined]
         self._file.truncate(offset)
         order = np.empty(len(rows), np.intp)
         order[rows - block.start] = np.arange(len(rows))
-        return [array.take(order, axis=0) for array in arrays]
+        return [array.take(order, axis=0, out=target, mode="clip") for array, target in arrays]
