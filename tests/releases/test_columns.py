@@ -28,8 +28,8 @@ def create_types(seed=1):
 
 def label_column(cells, min_donor_count=3, donors=DONORS, secret=b"secret", is_cell_column=False):
     dataset = SimpleNamespace(
-        find_contributing_metacells=lambda: METACELLS,
-        cell_order=np.arange(CELL_COUNT),
+        find_contributing_cells=lambda: np.arange(CELL_COUNT),
+        metacell_offsets=np.searchsorted(METACELLS, np.arange(METACELL_COUNT + 1)),
         shared_metacell_count=METACELL_COUNT,
         neighbors=NEIGHBORS,
         floors=Floors(SIZE, min_donor_count),

@@ -218,13 +218,17 @@ class PreparedDataset:
         markers = self.feature_names if self.side == "protein" else ()
         return find_partly_marked_lineages(markers, tuple(self.options.source.get_marker_genes().items()))
 
+    def find_contributing_cells(self) -> Array:
+        """Return the ascending indices into the stored order of the cells that are not empty, duplicate or local."""
+        count = min(self.shared_cell_count, self.cell_count - self.empty_cell_count)
+        return np.arange(count) if self.is_duplicate is None else np.flatnonzero(~self.is_duplicate[:count])
+
     def find_contributing_metacells(self) -> Array:
         """Return the int32 shared meta-cell of each input row; -1 for empty, duplicate and local cells."""
-        stored = np.repeat(np.arange(self.metacell_count, dtype=np.int32), np.diff(self.metacell_offsets[:]))
-        stored[min(self.shared_cell_count, self.cell_count - self.empty_cell_count) :] = -1
-        if self.is_duplicate is not None:
-            stored[self.is_duplicate[:]] = -1
-        return self.restore_input_order(stored)
+        cells, metacells = self.find_contributing_cells(), np.full(self.cell_count, -1, np.int32)
+        sizes = np.diff(np.searchsorted(cells, self.metacell_offsets))
+        metacells[self.cell_order[cells]] = np.repeat(np.arange(len(sizes), dtype=np.int32), sizes)
+        return metacells
 
     def restore_input_order(self, values: Array) -> Array:
         """Return `values`, which has one row for each cell in stored order, in the order of the source."""

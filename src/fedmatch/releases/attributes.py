@@ -31,7 +31,13 @@ class ContingencyTable(NamedTuple):
 def count_cells(codes: Array, donors: Array) -> ContingencyTable:
     """Tabulate the non-negative `codes` and `donors`, which have one element for each cell."""
     width = int(donors.max(initial=0)) + 1
-    keys, counts = np.unique(codes.astype(np.int64) * width + donors, return_counts=True)
+    keys = codes.astype(np.int64) * width + donors
+    if keys.max(initial=0) < 4 * len(keys):  # Counting is five times as fast as sorting.
+        counts = np.bincount(keys)
+        keys = np.flatnonzero(counts)
+        counts = counts[keys]
+    else:
+        keys, counts = np.unique(keys, return_counts=True)
     return ContingencyTable(keys // width, keys % width, counts)
 
 

@@ -39,11 +39,10 @@ class Voters(NamedTuple):
 
 
 def _create_voters(dataset: PreparedDataset, stored_donors: Array | None) -> Voters:
-    metacells = dataset.find_contributing_metacells()[dataset.cell_order[:]]
-    cells = np.flatnonzero(metacells >= 0)
+    cells = dataset.find_contributing_cells()
     return Voters(
         cells,
-        np.searchsorted(metacells[cells], np.arange(dataset.shared_metacell_count + 1)),
+        np.searchsorted(cells, dataset.metacell_offsets[: dataset.shared_metacell_count + 1]),
         np.zeros(len(cells), np.int32) if stored_donors is None else stored_donors[cells].astype(np.int32),
         np.array(dataset.neighbors[: dataset.shared_metacell_count], np.int32),
         dataset.floors.min_donor_count,
@@ -52,8 +51,9 @@ def _create_voters(dataset: PreparedDataset, stored_donors: Array | None) -> Vot
 
 def _draw_subset(voters: Voters, codes: Array, secret: bytes) -> Voters:
     """Key the subset by the voters' `codes`, numbered by first occurrence so that renaming a value keeps it."""
-    _, first_indices, indices = np.unique(codes, return_index=True, return_inverse=True)
-    stream = hashlib.shake_256(b"voters" + secret + first_indices.astype("<i4")[indices].tobytes())
+    first_indices = np.full(codes.max(initial=0) + 1, len(codes), "<i4")
+    np.minimum.at(first_indices, codes, np.arange(len(codes), dtype=first_indices.dtype))
+    stream = hashlib.shake_256(b"voters" + secret + first_indices[codes].tobytes())
     kept = np.flatnonzero(np.frombuffer(stream.digest(len(codes)), np.uint8) < 256 * _VOTER_FRACTION)
     offsets = np.searchsorted(kept, voters.offsets)
     return voters._replace(cells=voters.cells[kept], offsets=offsets, donors=voters.donors[kept])
@@ -166,23 +166,26 @@ def label_metacells(
 
     `codes` and `donors` are in stored order. A code is an index into `names`, or -1 for a missing value.
     """
-    codes, all_voters = np.where(codes < 0, len(names), codes.astype(np.int32)), _create_voters(dataset, donors)
-    table = count_cells(codes[all_voters.cells], all_voters.donors)
+
+    def read_codes(voters: Voters) -> Array:
+        return np.where((values := codes[voters.cells]) < 0, np.int32(len(names)), values.astype(np.int32))
+
+    all_voters = _create_voters(dataset, donors)
+    table = count_cells(all_codes := read_codes(all_voters), all_voters.donors)
     is_identifier = donors is not None and identifies_donors(table, len(names))
-    voters = _draw_subset(all_voters, codes[all_voters.cells], dataset.secret)
-    is_shareable = _find_shareable_values(voters, codes[voters.cells], len(names), dataset.floors, is_identifier)
+    voters = _draw_subset(all_voters, all_codes, dataset.secret)
+    is_shareable = _find_shareable_values(voters, read_codes(voters), len(names), dataset.floors, is_identifier)
     if not is_shareable.any():
         raise ReleaseError(describe_refusal(column))
     if not is_cell_column and (
-        describes_donors(table, is_shareable)
-        or _is_noisy_attribute(dataset, all_voters, codes[all_voters.cells], is_shareable)
+        describes_donors(table, is_shareable) or _is_noisy_attribute(dataset, all_voters, all_codes, is_shareable)
     ):
         raise ReleaseError(describe_refusal(column))
     shareable_names = [str(names[code]) for code in np.flatnonzero(is_shareable).tolist()]
     values, indices = np.unique(shareable_names, return_inverse=True)
     translations = np.full(len(names) + 1, len(values), np.min_scalar_type(len(values)))
     translations[:-1][is_shareable] = indices
-    cell_codes = translations[codes]
+    cell_codes = translations[codes]  # The code -1 selects the last one.
     voter_codes = cell_codes[voters.cells].astype(np.int32)
     all_codes = cell_codes[all_voters.cells].astype(np.int32)
     metacell_codes = _vote(voters, voter_codes, len(values) + 1, all_voters, all_codes)

@@ -17,4 +17,4 @@ def select_cells(cell_filter: CellFilter, column: LabelledColumn, metacell_count
     metacells[: len(column.metacell_codes)] = np.isin(column.metacell_codes, codes)
     if not metacells.any() or np.count_nonzero(column.is_selectable[codes]) < len(set(cell_filter.values)):
         raise ReleaseError(describe_refusal(cell_filter.column))
-    return np.isin(column.cell_codes, codes), metacells
+    return np.isin(range(len(column.values) + 1), codes)[column.cell_codes], metacells

@@ -16,6 +16,7 @@ from scipy.sparse import csr_array, vstack
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.annotations import concatenate_annotations
 from fedmatch.datasets.sources.base import CellSource
+from fedmatch.datasets.store.columns import MAX_VALUE_COUNT, collect_column
 from fedmatch.datasets.store.files import FileReader
 from fedmatch.datasets.store.manifest import Batch, Manifest
 from fedmatch.datasets.store.segments import (
@@ -87,12 +88,17 @@ class _BatchReader:
         for names in self.iterate_field(self.values_files, NAMES_FIELD):
             yield pc.binary_join_element_wise(self.batch.name_prefix, names, "") if self.batch.name_prefix else names
 
-    def read_column(self, name: str) -> pd.Categorical:
+    def _iterate_segments(self, field: str) -> Iterator[tuple[Array, pa.Array]]:
+        for file, rows in zip(self.annotation_files, self._rows, strict=True):
+            for texts in _read_cells(file, field, 0, len(rows)):
+                yield rows[: len(texts)], texts
+                rows = rows[len(texts) :]
+
+    def read_column(self, name: str, max_value_count: int) -> pd.Categorical:
         if name not in self.batch.column_names:
             return pd.Categorical.from_codes(np.full(self.cell_count, -1, np.int8), pd.Index([], dtype=object))
-        blocks = self.iterate_field(self.annotation_files, get_column_field(name))
-        column = pa.chunked_array([block.dictionary_encode() for block in blocks]).to_pandas().array
-        return column.reorder_categories(column.categories.sort_values())
+        segments = self._iterate_segments(get_column_field(name))
+        return collect_column(name, segments, sum(self.batch.block_row_counts), max_value_count)
 
     def read_coordinates(self) -> Array:
         coordinates = np.full((self.cell_count, 2), np.nan, np.float32)
@@ -212,7 +218,8 @@ class StoredCells(CellSource):
             first_index += len(reader.batch.partitions)
         return np.concatenate(parts)
 
-    def read_column(self, name: str) -> pd.Categorical:
+    def read_column(self, name: str, max_value_count: int = MAX_VALUE_COUNT) -> pd.Categorical:
+        """Raise `TooManyValuesError` if a batch has more than `max_value_count` distinct values."""
         for batch in self.manifest.batches:
             if name in batch.unreadable_columns:
                 raise InputError(f"column {name!r} was not imported: {batch.unreadable_columns[name]}")
@@ -222,7 +229,7 @@ class StoredCells(CellSource):
         if name == self.manifest.donor_column:
             keys = pd.Categorical([item.person for item in self.manifest.partitions])
             return keys.take(self.get_partition_indices())
-        parts = [reader.read_column(name) for reader in self._batches]
+        parts = [reader.read_column(name, max_value_count) for reader in self._batches]
         return parts[0] if len(parts) == 1 else concatenate_annotations(parts)
 
     def read_coordinates(self) -> Array | None:

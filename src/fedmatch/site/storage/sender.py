@@ -9,10 +9,11 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from fedmatch.arrays import Array
+from fedmatch.arrays import Array, list_ranges
 from fedmatch.datasets.floors import Floors, PooledFeatures
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
+from fedmatch.datasets.verified import open_array
 from fedmatch.errors import PolicyError, UnavailableError
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.releases.columns import label_metacells
@@ -30,6 +31,7 @@ from fedmatch.system import count_cores
 
 _MAX_THREAD_COUNT = 4
 _Result = TypeVar("_Result")
+_BLOCK_CELL_COUNT = 2**18
 
 
 def apply_donor_floor(layout: SiteLayout, dataset: PreparedDataset, min_donor_count: int) -> PreparedDataset:
@@ -120,12 +122,20 @@ class DatasetSender:
         fingerprint = self._registration.read_source_state().fingerprint
         if labelled := self._store.read_cached_column(column, fingerprint):
             return labelled
+        from fedmatch.datasets.store.columns import TooManyValuesError
+
         check_source_is_unchanged(self._layout, self._registration)
         with open_version_cells(self._layout, self._registration) as source:
             if column not in source.column_names:
                 raise ReleaseError(describe_refusal(column))
-            annotations, donors = source.read_column(column), self._read_donors(source)
-        codes = annotations.codes[dataset.cell_order[:]]
+            try:
+                annotations, donors = source.read_column(column), self._read_donors(source)
+            except TooManyValuesError as error:
+                raise ReleaseError(describe_refusal(column)) from error
+        del source  # It holds four bytes for each cell.
+        codes, order = np.empty_like(annotations.codes), open_array(dataset, "cell_order")
+        for cells in list_ranges(len(codes), _BLOCK_CELL_COUNT):
+            codes[cells] = annotations.codes.take(order[cells])
         labelled = label_metacells(
             dataset, column, annotations.categories, codes, donors, is_cell_column=self._is_cell_column
         )
