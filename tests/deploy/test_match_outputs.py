@@ -25,7 +25,7 @@ def export_run(tmp_path):
 
     def export_run(name, output_directory):
         cluster = SimpleNamespace(directory=archive.directory)
-        _export_results(cluster, Status(archive.run_ids[name]), output_directory, print)
+        _export_results(cluster, Status(archive.run_ids[name]), output_directory, print, {}, print)
         return read_files(output_directory)
 
     return export_run

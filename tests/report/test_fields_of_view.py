@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fedmatch.report.fields_of_view import arrange_fields, find_colliding_cells, separates_collisions
+from fedmatch.report.fields_of_view import arrange_fields, find_colliding_cells, find_collisions, separates_collisions
 
 COORDINATES = np.random.default_rng(0).random((4000, 2)) * [2000, 1000]
 
@@ -55,3 +55,13 @@ def test_column_of_the_images_is_recognized_by_colliding_cells(image_count):
 def test_constant_coordinates_make_no_column_a_field():
     collisions = find_colliding_cells(np.zeros((1000, 2)))
     assert not any(separates_collisions(collisions, create_column("type", np.arange(1000) % n)) for n in range(2, 9))
+
+
+@pytest.mark.parametrize("has_column", [False, True])
+def test_collisions_are_found_from_a_sample_that_has_none(has_column):
+    images, x, y = np.indices((2, 300, 300)).reshape(3, -1)
+    coordinates = np.column_stack([x, y]) + np.random.default_rng(0).uniform(0, 0.7, (len(x), 2))
+    column, sample = create_column("scan", images), np.flatnonzero((x % 6 == 3 * images) & (y % 6 == 0))
+    assert len(find_colliding_cells(coordinates[sample])) == 0
+    collisions = find_collisions(coordinates, [column] * has_column, sample)
+    assert (len(collisions) > 1000, separates_collisions(collisions, column)) == (not has_column,) * 2

@@ -55,6 +55,7 @@ def test_halves_follow_the_input_and_match_the_planted_types(data_directory, out
         assert exported.obs["match_pair"].max() < len(exported.uns["match"]["pair_metacells"])
         assert exported.obs["match_metacell"].value_counts().min() >= 10
         assert np.isfinite(exported.obsm["X_match"]).all()
+        assert f"all cells of {side}" in (output_directory / f"{side}.html").read_text()
         exports.append(exported)
         labels.append(source.obs["label"].astype(str))
     codes = pd.factorize(pd.concat(labels))[0]

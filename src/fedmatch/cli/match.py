@@ -56,7 +56,7 @@ _GeneLists = Annotated[
 def match_datasets(
     protein_path: Annotated[Path, typer.Option("--protein", help="The protein dataset.")],
     rna_path: Annotated[Path, typer.Option("--rna", help="The RNA dataset.")],
-    output_directory: Annotated[Path, typer.Option("--output", help="For protein.h5ad, rna.h5ad and run.json.")],
+    output_directory: Annotated[Path, typer.Option("--output", help="For both results, their reports and run.json.")],
     links_path: LinksPath = None,
     label_columns: _LabelColumns = None,
     genes: _GeneLists = None,
@@ -183,4 +183,6 @@ def match_datasets(
         for exclusion in status.unmatched_lineages + status.unmatched_populations:
             print(f"Unmatched: {exclusion}.")
         print(f"Matched in {status.rounds} rounds and {status.run_seconds:.2f} s; version {status.version}.")
-        print(f"Wrote protein.h5ad, rna.h5ad and run.json to {output_directory}.")
+        print(
+            f"Wrote protein.h5ad, rna.h5ad, the reports protein.html and rna.html, and run.json to {output_directory}."
+        )

@@ -1,27 +1,20 @@
 """`fedmatch run report`."""
 
-from collections.abc import Iterable
-from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import msgspec
 import typer
 
 from fedmatch.cli.options import JsonFlag, OfflineFlag, RunIdArgument, print_json, print_warning
+from fedmatch.cli.progress import show_progress
 from fedmatch.client import Client
-from fedmatch.errors import FedmatchError, InputError
+from fedmatch.errors import InputError
 from fedmatch.report.summary import RunSummary, fetch_summary, summarize_run
 from fedmatch.storage.files import write_file
 from fedmatch.storage.temporary import replace_private_file
 
-if TYPE_CHECKING:
-    import pandas as pd
-
-    from fedmatch.report.cells import SiteCells
-
 EPILOG = "Example: fedmatch run report RUN_ID --site-directory site --label-column cell_type --output report.html"
-_MAX_CANDIDATE_COLUMN_COUNT = 30
 
 
 def write_report(
@@ -54,17 +47,29 @@ def write_report(
         raise InputError(f"{option} needs --site-directory, because annotations stay at their site")
     run, is_removed_here = _load_summary(run_id, cluster, site_directory)
     is_removed = run.is_removed or is_removed_here
-    cell_summary = maps = None
     if site_directory is not None and run.state == "succeeded" and not is_removed:
-        from fedmatch.report.cells import summarize_cells, update_populations
-        from fedmatch.report.maps import draw_maps
+        from fedmatch.site.export import open_fields
+        from fedmatch.site.report import create_site_report, list_site_warnings
 
-        cells = _load_cells(site_directory, run.run_id, label_column, field_columns or [], offline)
-        run, cell_summary, maps = update_populations(run, cells), summarize_cells(cells), draw_maps(cells)
+        with open_fields(site_directory, run.run_id, accept_lost_releases=True, offline=offline) as fields:
+            for warning in list_site_warnings(fields):
+                print_warning(warning)
+            with show_progress() as report_progress:
+                run, cell_summary, page = create_site_report(
+                    site_directory,
+                    run,
+                    fields,
+                    label_column=label_column,
+                    field_columns=field_columns or (),
+                    report_warning=print_warning,
+                    report_progress=report_progress,
+                )
+    else:
+        cell_summary, page = None, render_report(run)
     output_path = output_path or Path(f"report-{run.run_id}.html")
     mode = 0o666 if site_directory is None else 0o600
     with replace_private_file(output_path) as temporary_path:
-        write_file(temporary_path, render_report(run, cell_summary, maps).encode(), mode=mode)
+        write_file(temporary_path, page.encode(), mode=mode)
     print_warning(run.warning)
     if as_json:
         print_json(msgspec.structs.asdict(run) | {"cells": cell_summary, "output": str(output_path)})
@@ -94,62 +99,3 @@ def _load_summary(run_id: str, cluster: Path | None, site_directory: Path | None
         raise InputError("--cluster or --site-directory is required")
     client = Client(cluster)
     return fetch_summary(client, client.expand_run_id(run_id)), False
-
-
-def _load_cells(
-    directory: Path, run_id: str, label_column: str | None, field_columns: list[str], offline: bool = False
-) -> "SiteCells":
-    from fedmatch.datasets.sources.vocabulary import is_acquisition_name
-    from fedmatch.pki.signatures import read_identity
-    from fedmatch.report.cells import SiteCells
-    from fedmatch.report.fields_of_view import arrange_fields, find_colliding_cells, separates_collisions
-    from fedmatch.results.fields import SITE_WARNING_KEYS
-    from fedmatch.site.export import load_result
-    from fedmatch.site.storage.annotations import read_annotations
-    from fedmatch.site.storage.results import load_stored_result
-
-    result = load_result(directory, run_id, accept_lost_releases=True, offline=offline)
-    warnings = tuple(filter(None, map(result.uns["match"].get, (*SITE_WARNING_KEYS, "lost_releases"))))
-    for warning in warnings:
-        print_warning(warning)
-    label_columns = [] if label_column is None else [label_column]
-    infers_fields = "spatial" in result.obsm and not field_columns
-    dataset = load_stored_result(directory, run_id).dataset
-    donor_column = dataset.options.donor_column
-
-    def select_fields(names: Iterable[str]) -> list[str]:
-        return field_columns or [name for name in names if name == donor_column or is_acquisition_name(name)]
-
-    def select_candidates(names: Iterable[str]) -> list[str]:
-        return [name for name in names if name not in fields][:_MAX_CANDIDATE_COLUMN_COUNT]
-
-    columns, field_warning = {}, None
-    fields: dict[str, pd.Series] = {}
-    try:
-        if label_columns or field_columns or infers_fields:
-            columns = read_annotations(directory, run_id, lambda names: [*label_columns, *select_fields(names)])
-            fields = {name: columns[name] for name in select_fields(columns)}
-        positions = arrange_fields(result.obsm["spatial"], list(fields.values()))[0] if infers_fields else None
-        if positions is not None and len(collisions := find_colliding_cells(positions)):
-            found = read_annotations(directory, run_id, select_candidates, partial(separates_collisions, collisions))
-            fields |= found
-            if not found:
-                field_warning = "Cells overlap. If they are of several images, name their column with --field-column."
-    except FedmatchError as error:
-        if label_columns or field_columns:
-            raise
-        field_warning = "The annotations cannot be read, so fields of view that share their coordinates overlap."
-        print_warning(f"{field_warning} Cause: {error}")
-    return SiteCells(
-        site=read_identity(directory).name,
-        annotations=result.obs,
-        imputed_genes=result.uns["match"].get("imputed_genes"),
-        embedding=result.obsm["X_match"],
-        coordinates=result.obsm.get("spatial"),
-        source_labels=None if label_column is None else columns[label_column],
-        transferred_column=result.uns["match"].get("label_column"),
-        field_columns=tuple(fields.values()),
-        field_warning=field_warning,
-        side=dataset.side,
-        warnings=warnings,
-    )

@@ -141,7 +141,7 @@ def match_in_process(
     report_warning: Callable[[str], None],
 ) -> MatchOutput:
     """Prepare both files in `scratch_directory`, match them and apply the releases. The output refers to no file."""
-    options, label_senders = check_names(
+    options, label_senders, _ = check_names(
         paths, options, links, label_columns, imputed_genes, filters, accept_conflicting_links
     )
     layouts = {side: SiteLayout(scratch_directory / side, NodeConfig(mirror_directory="mirror")) for side in SIDES}

@@ -26,10 +26,10 @@ def check_names(
     imputed_genes: tuple[str, ...],
     filters: Mapping[Side, CellFilter | None],
     accept_conflicting_links: bool,
-) -> tuple[dict[Side, PrepareOptions], list[tuple[Side, str]]]:
+) -> tuple[dict[Side, PrepareOptions], list[tuple[Side, str]], set[str]]:
     """Check all names before the long preparation.
 
-    Returns `options` with the linked genes kept linkable, and each label column with its side.
+    Returns `options` with the linked genes kept linkable, each label column with its side, and all columns.
     """
     from fedmatch.datasets.inspection import read_source_names
     from fedmatch.releases.genes import find_gene_indices
@@ -66,7 +66,8 @@ def check_names(
             f"required; list more with --links. Unlinked markers: {', '.join(resolved.unlinked_markers) or 'none'}"
         )
     linked_genes = tuple(sorted({gene for link in resolved.links for gene in link.genes}))
-    return {**options, "rna": msgspec.structs.replace(options["rna"], extra_genes=linked_genes)}, label_senders
+    options = {**options, "rna": msgspec.structs.replace(options["rna"], extra_genes=linked_genes)}
+    return options, label_senders, {column for side in SIDES for column in names[side].columns}
 
 
 def _register_input(

@@ -12,6 +12,7 @@ import msgspec
 from fedmatch.client import Client, RunPlan, Where, create_filter, create_parameters
 from fedmatch.datasets.composition import LineageCount
 from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.sources.vocabulary import is_acquisition_name
 from fedmatch.deploy.inputs import check_declarations, check_names, register_inputs
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory, write_open_policy
@@ -73,13 +74,14 @@ def match_files(
         try:
             # These start while the files are prepared. Further shards start later, from numba's cache.
             cluster.start_processes(["server-1", "shard-1", *SIDES])
-            options, label_senders = check_names(
+            options, label_senders, all_columns = check_names(
                 paths, options, requested, label_columns, imputed_genes, filters, accept_conflicting_links
             )
             layouts = {side: load_layout(get_node_directory(cluster.directory, side)) for side in SIDES}
             for side in SIDES:  # Nothing leaves the custodian, so no donors are needed, and a column may describe them.
                 write_open_policy(layouts[side].directory, options[side].min_metacell_donors, (WILDCARD,))
             columns = {*label_columns, *(item.column for item in filters.values() if item)}
+            columns.update(filter(is_acquisition_name, all_columns))  # The reports separate the fields of view.
             registrations = register_inputs(layouts, paths, options, columns, report_progress)
             datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
             lineage_counts = check_declarations(registrations, datasets, report_warning)
@@ -119,12 +121,13 @@ def match_files(
         finally:
             cluster.stop_processes()
         _check_output_directory(output_directory, paths, force)  # A file may have appeared during the run.
-        _export_results(cluster, status, output_directory, report_warning)
+        _export_results(cluster, status, output_directory, report_warning, dict(label_senders), report_progress)
     return plan, status, {side: (registrations[side].value_scale, lineage_counts[side]) for side in SIDES}
 
 
 def _list_output_paths(output_directory: Path) -> list[Path]:
-    return [*(output_directory / f"{side}.h5ad" for side in SIDES), output_directory / "run.json"]
+    names = [f"{side}.{suffix}" for side in SIDES for suffix in ("h5ad", "html")]
+    return [output_directory / name for name in (*names, "run.json")]
 
 
 def _poll_run(client: Client, run_id: str) -> RunStatus:
@@ -171,19 +174,59 @@ def _check_output_directory(output_directory: Path, paths: Mapping[Side, Path], 
             check_replaceable(path, own_digests.__contains__)
 
 
-def _export_results(
-    cluster: LocalCluster, status: RunStatus, output_directory: Path, report_warning: Callable[[str], None]
+def _write_site_outputs(
+    directory: Path,
+    run_id: str,
+    paths: tuple[Path, Path],
+    label_column: str | None,
+    report_warning: Callable[[str], None],
+    report_progress: ReportProgress,
 ) -> None:
+    """Write the export and the report to `paths`."""
+    from fedmatch.report.page import render_report
+    from fedmatch.report.summary import summarize_run
     from fedmatch.results.export import write_result
-    from fedmatch.results.fields import SITE_WARNING_KEYS
     from fedmatch.site.export import open_fields
+    from fedmatch.site.report import create_site_report, list_site_warnings
+    from fedmatch.site.storage.results import read_record
+
+    run = summarize_run(read_record(load_layout(directory), run_id))
+    with open_fields(directory, run_id, offline=True) as fields:
+        write_result(fields, paths[0], paths[0].suffix, report_progress)
+        for warning in list_site_warnings(fields):
+            report_warning(warning)
+        try:
+            page = create_site_report(
+                directory,
+                run,
+                fields,
+                label_column=label_column,
+                report_warning=report_warning,
+                report_progress=report_progress,
+            ).page
+        except InputError as error:
+            report_warning(f"{paths[1].name} shows no cells: {error}")
+            page = render_report(run)
+    write_file(paths[1], page.encode())
+
+
+def _export_results(
+    cluster: LocalCluster,
+    status: RunStatus,
+    output_directory: Path,
+    report_warning: Callable[[str], None],
+    label_columns: Mapping[Side, str],
+    report_progress: ReportProgress,
+) -> None:
+    """`label_columns` has each side's own labels, for its report."""
+
+    def report_side_progress(side: Side, stage: str, fraction: float) -> None:
+        report_progress(f"{side}: {stage}", fraction)
 
     create_directory(output_directory.absolute())
     with replace_private_files(_list_output_paths(output_directory)) as (*result_paths, status_path):
-        for side, path in zip(SIDES, result_paths, strict=True):
-            with open_fields(get_node_directory(cluster.directory, side), status.run_id, offline=True) as fields:
-                write_result(fields, path, path.suffix)
-                for warning in filter(None, map(fields.description.get, SITE_WARNING_KEYS)):
-                    report_warning(warning)
+        for side, paths in zip(SIDES, zip(result_paths[::2], result_paths[1::2], strict=True), strict=True):
+            directory, progress = get_node_directory(cluster.directory, side), partial(report_side_progress, side)
+            _write_site_outputs(directory, status.run_id, paths, label_columns.get(side), report_warning, progress)
         content = msgspec.to_builtins(status) | {"output_digests": list(map(compute_output_digest, result_paths))}
         write_file(status_path, msgspec.json.format(msgspec.json.encode(content)), b"\n", mode=0o666)

@@ -1,5 +1,6 @@
 """The cell-level numbers of a run report. They are computed at a site, from that site's result."""
 
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -15,7 +16,7 @@ MAX_POPULATION_COUNT = 1000
 
 
 class SiteCells(NamedTuple):
-    """One row for each cell of a site."""
+    """One row for each cell of a site, or for each group of cells that differ only in their score."""
 
     site: str
     annotations: pd.DataFrame
@@ -35,6 +36,8 @@ class SiteCells(NamedTuple):
     """Those of the site's export that the run record does not hold."""
     imputed_genes: pd.DataFrame | None = None
     """As in the export."""
+    cell_counts: Array | None = None
+    """The size of each group, whose match_score is a mean."""
 
     @property
     def transferred_labels(self) -> pd.Series | None:
@@ -101,28 +104,31 @@ def summarize_cells(cells: SiteCells) -> CellSummary:
     unlabelled = pd.Series(pd.Categorical.from_codes(np.full(len(cells.annotations), -1), []))
     source, transferred = cells.source_labels, cells.transferred_labels
     lineages, reasons = cells.annotations.get("match_lineage"), cells.annotations.get("match_reason")
-    reason_counts = {} if reasons is None else reasons[reasons != "matched"].value_counts().to_dict()
+    counts = np.ones(len(unlabelled), np.int64) if cells.cell_counts is None else cells.cell_counts
+    reason_counts = pd.Series() if reasons is None else pd.Series(counts).groupby(reasons.array, observed=True).sum()
+    reason_counts = reason_counts.drop("matched", errors="ignore").sort_values(ascending=False, kind="stable")
+    list_populations = partial(_list_populations, cells.annotations, counts)
     genes = () if cells.imputed_genes is None else cells.imputed_genes.itertuples()
     return CellSummary(
         site=cells.site,
-        total=_list_populations(cells.annotations, unlabelled)[0],
+        total=list_populations(unlabelled)[0],
         label_column=None if source is None else str(source.name),
-        source_populations=[] if source is None else _list_populations(cells.annotations, source, transferred),
+        source_populations=[] if source is None else list_populations(source, transferred),
         transferred_column=cells.transferred_column,
-        transferred_populations=[] if transferred is None else _list_populations(cells.annotations, transferred),
+        transferred_populations=[] if transferred is None else list_populations(transferred),
         field_warning=cells.field_warning,
-        lineages=[] if lineages is None else _list_populations(cells.annotations, lineages, transferred),
-        unmatched_reasons={str(reason): count for reason, count in reason_counts.items() if count},
+        lineages=[] if lineages is None else list_populations(lineages, transferred),
+        unmatched_reasons={str(reason): int(count) for reason, count in reason_counts.items()},
         side=cells.side,
         warnings=cells.warnings,
         imputed_genes=[ImputedGene(name, status, None if np.isnan(value) else value) for name, status, value in genes],
     )
 
 
-def index_labels(labels: pd.Series) -> tuple[list[str], Array]:
+def index_labels(labels: pd.Series, cell_counts: Array | None = None) -> tuple[list[str], Array]:
     """Return the labels that occur, most frequent first, and each cell's index; a missing label gets the next index."""
     codes = labels.cat.codes.to_numpy()
-    counts = np.bincount(codes[codes >= 0], minlength=len(labels.cat.categories))
+    counts = np.bincount(codes.astype(np.intp) + 1, cell_counts, len(labels.cat.categories) + 1)[1:]
     order = np.argsort(-counts, kind="stable")[: np.count_nonzero(counts)]
     if len(order) > MAX_POPULATION_COUNT:
         raise InputError(
@@ -134,20 +140,20 @@ def index_labels(labels: pd.Series) -> tuple[list[str], Array]:
 
 
 def _list_populations(
-    annotations: pd.DataFrame, labels: pd.Series, transferred_labels: pd.Series | None = None
+    annotations: pd.DataFrame, cell_counts: Array, labels: pd.Series, transferred_labels: pd.Series | None = None
 ) -> list[Population]:
-    names, indices = index_labels(labels)
+    names, indices = index_labels(labels, cell_counts)
     row_count = len(names) + 1
+
+    def count_cells(is_counted: pd.Series) -> list[int]:
+        return list(map(int, np.bincount(indices, cell_counts * is_counted.to_numpy(), row_count)))
+
     statuses, scores = annotations["match_status"], annotations["match_score"].to_numpy()
-    pivots, propagated, unmatched = (
-        np.bincount(indices[(statuses == status).to_numpy()], minlength=row_count).tolist()
-        for status in ("pivot", "propagated", "unmatched")
-    )
+    pivots, propagated, unmatched = (count_cells(statuses == name) for name in ("pivot", "propagated", "unmatched"))
     is_matched = (statuses != "unmatched").to_numpy()
-    score_sums = np.bincount(indices[is_matched], scores[is_matched], row_count).tolist()
-    top_labels = _find_top_labels(indices, row_count, transferred_labels)
-    local_indices = indices[annotations["match_local"].to_numpy()] if "match_local" in annotations else indices[:0]
-    local_counts = np.bincount(local_indices, minlength=row_count).tolist()
+    score_sums = np.bincount(indices[is_matched], (scores * cell_counts)[is_matched], row_count).tolist()
+    top_labels = _find_top_labels(indices, row_count, transferred_labels, cell_counts)
+    local_counts = count_cells(annotations["match_local"]) if "match_local" in annotations else [0] * row_count
     populations = []
     for index, name in enumerate([*names, None]):
         matched_count = pivots[index] + propagated[index]
@@ -157,11 +163,13 @@ def _list_populations(
     return [population for population in populations if population.cell_count]
 
 
-def _find_top_labels(rows: Array, row_count: int, labels: pd.Series | None) -> list[tuple[str | None, int]]:
+def _find_top_labels(
+    rows: Array, row_count: int, labels: pd.Series | None, cell_counts: Array
+) -> list[tuple[str | None, int]]:
     """Return the most frequent of `labels`, and its count, among the cells of each value of `rows`."""
-    names, columns = ([], rows) if labels is None else index_labels(labels)
+    names, columns = ([], rows) if labels is None else index_labels(labels, cell_counts)
     if not names:
         return [(None, 0)] * row_count
     column_count = len(names) + 1
-    table = np.bincount(rows * column_count + columns, minlength=row_count * column_count).reshape(row_count, -1)
+    table = np.bincount(rows * column_count + columns, cell_counts, row_count * column_count).reshape(row_count, -1)
     return [(names[row.argmax()] if row.any() else None, int(row.max())) for row in table[:, :-1]]

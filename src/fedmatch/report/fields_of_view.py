@@ -8,11 +8,12 @@ import numpy as np
 import pandas as pd
 from scipy.spatial import KDTree
 
-from fedmatch.arrays import Array
+from fedmatch.arrays import Array, list_ranges
 
 _MAX_AREA_RATIO = 1.02
 """Bounding boxes overlap if their areas add up to more than this multiple of the area of their common box."""
 _GAP_FRACTION = 0.06
+_BLOCK_ROW_COUNT = 2**16
 _MIN_SAMPLE_SIZE, _MAX_SAMPLE_SIZE = 100, 40_000
 """Collisions are sought among the most central cells. A random sample would lose their neighbours."""
 _MAX_COLLISION_RATIO = 0.25
@@ -27,11 +28,15 @@ class Field(NamedTuple):
     width: float
 
 
+def _measure_distances(coordinates: Array, center: Array) -> Array:
+    return np.maximum(*(np.abs(coordinates[:, axis] - center[axis]) for axis in (0, 1)))
+
+
 def find_colliding_cells(coordinates: Array) -> Array:
     """Return the closest tenth of the pairs of nearest cells, or no pair if cells keep apart as in one image."""
     cells = np.flatnonzero(np.isfinite(coordinates).all(axis=1))
     if len(cells) >= _MIN_SAMPLE_SIZE:
-        offsets = np.abs(coordinates[cells] - np.median(coordinates[cells], axis=0)).max(axis=1)
+        offsets = _measure_distances(coordinates[cells], np.median(coordinates[cells], axis=0))
         cells = cells[np.argsort(offsets, kind="stable")[:_MAX_SAMPLE_SIZE]]
         distances, pairs = KDTree(coordinates[cells]).query(coordinates[cells], 2)
         low, limit, median = np.quantile(distances[:, 1], [0.01, 0.1, 0.5])
@@ -40,9 +45,33 @@ def find_colliding_cells(coordinates: Array) -> Array:
     return np.zeros((0, 2), np.intp)
 
 
+def find_collisions(coordinates: Array, columns: Sequence[pd.Series], sample: Array) -> Array:
+    """Return `find_colliding_cells` after `arrange_fields`.
+
+    If the rows `sample` are not all, it searches the surroundings of the sample's most central cell, in its field.
+    """
+    positions, _ = arrange_fields(coordinates[sample], [column.iloc[sample] for column in columns])
+    if len(sample) == len(coordinates) or not len(cells := np.flatnonzero(np.isfinite(positions).all(axis=1))):
+        return find_colliding_cells(positions)
+    center = sample[cells[_measure_distances(positions[cells], np.median(positions[cells], axis=0)).argmin()]]
+
+    def select_field(rows: Array) -> Array:
+        for codes in (column.array.codes for column in columns):
+            rows = rows[codes[rows] == codes[center]]
+        return rows
+
+    distances = np.sort(_measure_distances(coordinates[select_field(sample[cells])], coordinates[center]))
+    radius, parts = distances[: _MAX_SAMPLE_SIZE * len(sample) // len(coordinates) + 1][-1], []
+    for block in list_ranges(len(coordinates), _BLOCK_ROW_COUNT):
+        is_near = _measure_distances(coordinates[block], coordinates[center]) <= radius
+        parts.append(select_field(block.start + np.flatnonzero(is_near))[:_MAX_SAMPLE_SIZE])
+    rows = np.concatenate(parts)
+    return rows[find_colliding_cells(coordinates[rows])]
+
+
 def separates_collisions(collisions: Array, column: pd.Series) -> bool:
     """Return whether the two cells of a collision have the same value of `column` far less often than by chance."""
-    codes = column.cat.codes.to_numpy()[collisions].astype(np.int64) + 1
+    codes = column.array.codes[collisions].astype(np.int64) + 1
     expected_count = len(codes) * np.square(np.bincount(codes.ravel()) / max(codes.size, 1)).sum()
     observed_count = np.count_nonzero(codes[:, 0] == codes[:, 1])
     return bool(expected_count >= _MIN_EXPECTED_COUNT and observed_count <= _MAX_OBSERVED_RATIO * expected_count)

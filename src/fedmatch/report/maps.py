@@ -64,6 +64,7 @@ class CellMaps(NamedTuple):
     """Each frequent label by itself: on the tissue if there is one, else in the embedding."""
     field_captions: list[FieldCaption]
     """The fields of view, row by row, if the tissue maps show several."""
+    cell_count: int
 
 
 class _Raster:
@@ -195,4 +196,6 @@ def draw_maps(cells: SiteCells) -> CellMaps:
     names = [] if labels is None else coloring.names[:-2]
     size = int(np.clip(0.7 * np.sqrt(len(positions)), *_THUMBNAIL_PIXEL_RANGE))
     thumbnails = _Raster(positions, size).draw_densities(coloring.indices, len(names))
-    return CellMaps(MapPanel(images, legend), tissue, list(zip(names, thumbnails, strict=True)), captions)
+    return CellMaps(
+        MapPanel(images, legend), tissue, list(zip(names, thumbnails, strict=True)), captions, len(positions)
+    )

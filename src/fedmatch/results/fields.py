@@ -91,7 +91,7 @@ class ResultFields:
         self._result = result
         record, dataset = result.record, result.dataset
         check_memory(_BASE_BYTES + _CELL_BYTES * dataset.cell_count, f"a result of {dataset.cell_count:,} cells")
-        self.cells = ResultCells(result)
+        self.dataset, self.cells = dataset, ResultCells(result)
         self.embed_cells: Callable[[Cells], Array] | None = attrgetter("embedding")
         self.columns = {
             PAIR_COLUMN: Column(np.dtype(np.int32), attrgetter("pairs")),

@@ -126,13 +126,12 @@ def load_fields(
     fields: ExportFields,
     names: Sequence[str],
     rows: Array | None = None,
-    has_embedding: bool = True,
     report_progress: Callable[[float], None] = lambda fraction: None,
 ) -> Block:
     """Return the columns `names` for the distinct exported `rows`, by default for all."""
     row_count, numbers = fields.cells.row_count if rows is None else len(rows), _number_readers(fields)
     columns = {name: np.empty(row_count, fields.columns[name].data_type) for name in names}
-    embed_cells = fields.embed_cells if has_embedding else None
+    embed_cells = fields.embed_cells
     embedding = np.empty(row_count if embed_cells else 0, EMBEDDING_TYPE)
     if rows is not None:
         positions = np.full(fields.cells.row_count, -1, np.int32)

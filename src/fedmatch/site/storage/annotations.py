@@ -1,6 +1,7 @@
 """Reads the annotations of the cells that a site used in a run, for its report."""
 
 from collections.abc import Callable, Iterable
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -14,6 +15,8 @@ from fedmatch.site.storage.results import load_stored_result
 
 if TYPE_CHECKING:
     import pandas as pd
+
+_MAX_TESTED_VALUE_COUNT = 100_000
 
 
 def find_result_registration(layout: SiteLayout, result: StoredResult) -> Registration:
@@ -30,12 +33,22 @@ def read_annotations(
     directory: Path,
     run_id: str,
     select_columns: Callable[[Iterable[str]], Iterable[str]],
-    is_relevant: Callable[["pd.Series"], bool] = lambda column: True,
+    is_relevant: Callable[["pd.Series"], bool] | None = None,
 ) -> dict[str, "pd.Series"]:
-    """Return the relevant ones of the selected columns, for the rows of the run's export."""
+    """Return the selected columns, for the rows of the run's export.
+
+    With `is_relevant`, omit the columns that it rejects, and those with very many values.
+    """
     import pandas as pd
 
-    layout, result = load_readable_layout(directory), load_stored_result(directory, run_id)
+    from fedmatch.datasets.store.columns import MAX_VALUE_COUNT, TooManyValuesError
+
+    layout, result, columns = load_readable_layout(directory), load_stored_result(directory, run_id), {}
     with open_version_cells(layout, find_result_registration(layout, result)) as cells:
-        columns = (pd.Series(cells.read_column(name), name=name) for name in select_columns(cells.column_names))
-        return {str(column.name): column for column in columns if is_relevant(column)}
+        for name in select_columns(cells.column_names):
+            with suppress(TooManyValuesError) if is_relevant else nullcontext():
+                values = cells.read_column(name, _MAX_TESTED_VALUE_COUNT if is_relevant else MAX_VALUE_COUNT)
+                column = pd.Series(values, name=name, copy=False)
+                if is_relevant is None or is_relevant(column):
+                    columns[name] = column
+    return columns
