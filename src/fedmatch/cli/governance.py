@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from fedmatch.cli import withdraw
+from fedmatch.cli import usage, withdraw
 from fedmatch.cli.options import (
     INCONCLUSIVE_SUFFIX,
     GeneList,
@@ -31,6 +31,7 @@ _MAX_PRINTED_NAME_COUNT = 200
 app = typer.Typer()
 app.command("withdraw", epilog=withdraw.EPILOG)(withdraw.withdraw_site_donor)
 app.command("confirm-withdrawals", epilog=withdraw.CONFIRM_EPILOG)(withdraw.confirm_site_withdrawals)
+app.command("usage", epilog=usage.EPILOG)(usage.show_disk_usage)
 
 
 def _format_names(names: Sequence[str]) -> str:

@@ -15,9 +15,11 @@ import pytest
 from fedmatch.deploy.backup import write_backup
 from fedmatch.errors import UnavailableError
 from fedmatch.site.commands import prepare
+from fedmatch.site.daemon.cell_integrity import CellMonitor
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.storage import cells as cell_storage
 from fedmatch.site.storage import datasets
 from fedmatch.site.storage.datasets import lock_datasets, lock_withdrawals
 from fedmatch.site.storage.restores import end_restored_state
@@ -167,3 +169,22 @@ def test_files_with_cells_or_donor_ids_are_private(site, cohort):
     for name in ("cells", "datasets", "catalog", "persons", "withdrawn-persons", "withdrawals"):
         paths = [path for path in site.list_files() if name in path.relative_to(site.layout.directory).parts]
         assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600}, name
+
+
+def test_repeated_withdrawal_says_that_it_deletes_nothing(site, cohort, capsys):
+    site.prepare_cells("blood", cohort)
+    site.withdraw_donor("blood", "P1")
+    assert "Deleted 200 cells" in capsys.readouterr().out
+    site.withdraw_donor("blood", "P1")
+    assert capsys.readouterr().out.startswith("An earlier withdrawal has deleted 200 cells")
+
+
+def test_serving_site_takes_no_deleted_partition_for_a_lost_one(site, cohort, monkeypatch, caplog):
+    def check_and_edit_manifests(*arguments):
+        CellMonitor(site.layout, lambda: versions, thread_count=1).repair_files()
+        edit_manifests(*arguments)
+
+    versions, edit_manifests = [site.prepare_cells("blood", cohort)], cell_storage.edit_manifests
+    monkeypatch.setattr(cell_storage, "edit_manifests", check_and_edit_manifests)
+    site.withdraw_donor("blood", "P1")
+    assert "lost cells" not in caplog.text

@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from fedmatch.errors import FedmatchError, InputError
+from fedmatch.site.governance.erasure import create_withdrawal_test
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.cells import create_cell_store, list_referenced_names
 from fedmatch.site.storage.layout import SiteLayout
@@ -89,9 +90,15 @@ class CellMonitor:
             raise errors[0]
 
     def _import_lost_files(self) -> None:
-        """The catalog is read again: a command may have deleted the files."""
-        for version in reversed(list_all_registrations(self._layout)):
-            if self._lost_names.isdisjoint(list_referenced_names([version])):
+        """A command may have deleted the files since. A withdrawal does so before it edits the catalog."""
+        versions, is_withdrawn = list_all_registrations(self._layout), create_withdrawal_test(self._layout)
+        for version in reversed(versions):
+            partitions = version.manifest.partitions if version.manifest else ()
+            kept = [partition for partition in partitions if not is_withdrawn(version, partition)]
+            names = (
+                f"{version.info.name}/{name}" for item in kept for name in (item.values_name, item.annotations_name)
+            )
+            if self._lost_names.isdisjoint(names):
                 continue
             if (fingerprint := version.read_source_state().fingerprint) not in self._failed_sources:
                 from fedmatch.site.commands.imports import restore_cells  # The readers take a second to import.

@@ -16,6 +16,7 @@ from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
 from fedmatch.site.daemon.host import SiteHost
+from fedmatch.site.daemon.retention import RetentionTimer
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.donors.tokens import read_withdrawal_keys
 from fedmatch.site.governance.erasure import ResultRedactor, complete_erasures, is_redacted
@@ -69,6 +70,7 @@ class ErasureWorker:
         self._redacted_times: dict[str, list[int]] = {}
         """For each run of a dataset with a withdrawal, the change times of its files before its last redaction."""
         self._redactor = ResultRedactor(layout)
+        self._retention = RetentionTimer(layout, catch_up)
         self._failed_keys: set[WithdrawalKey] = set()
         self._retry_time = 0.0
         """When to try again to restore the tombstone of `_failed_keys`."""
@@ -110,6 +112,8 @@ class ErasureWorker:
         if is_cleanup:
             with _log_errors():
                 remove_scratch_directories(self._layout)
+            with _log_errors():
+                self._retention.remove_expired_data()
             if is_sweep:
                 self._sweep_files()
             self._update_pending_runs()

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.redaction import find_erased_cells, measure_redacted_size, write_redacted_dataset
+from fedmatch.datasets.store.manifest import Partition
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.protocol.records import RunRecord
@@ -24,6 +25,7 @@ from fedmatch.site.governance.audit import list_audited_erasures, write_erasure_
 from fedmatch.site.governance.removal import list_runs, select_dataset_runs
 from fedmatch.site.migration.sheets import erase_withdrawn_rows
 from fedmatch.site.storage.catalog import (
+    Registration,
     ReportProgress,
     create_catalog_store,
     delete_registration,
@@ -232,16 +234,20 @@ def _redact_dataset(layout: SiteLayout, digest: str, report_progress: ReportProg
             delete_path(directory)
 
 
-def _delete_withdrawn_partitions(layout: SiteLayout) -> None:
-    """A version that was imported without donors has one partition. The version that assigned them has its cells."""
+def create_withdrawal_test(layout: SiteLayout) -> Callable[[Registration, Partition], bool]:
+    """Return whether a withdrawal deletes a partition of a version.
+
+    A version that was imported without donors has one partition. The version that assigned them has its cells.
+    """
     donors: dict[tuple[str, str], set[str | None]] = {}
     for item in read_registry(layout).dataset_withdrawals:
         donors.setdefault((item.dataset_name, item.digest), {None}).update(item.donors)
-    if donors:
-        remove_partitions(
-            layout,
-            lambda version, partition: partition.donor in donors.get((version.info.name, version.info.digest), ()),
-        )
+    return lambda version, partition: partition.donor in donors.get((version.info.name, version.info.digest), ())
+
+
+def _delete_withdrawn_partitions(layout: SiteLayout) -> None:
+    if read_registry(layout).dataset_withdrawals:
+        remove_partitions(layout, create_withdrawal_test(layout))
 
 
 def _delete_unregistered_partitions(layout: SiteLayout) -> None:

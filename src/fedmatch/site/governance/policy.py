@@ -1,5 +1,6 @@
 """The site's policy. It fails closed: what the file does not list is forbidden."""
 
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
 from pathlib import Path
@@ -67,6 +68,10 @@ min_metacell_donors = 3
 # can estimate the last. With false, such a lineage stays local, and the partner's cells of it stay unmatched.
 mix_lineages = true
 
+# The days after a run's end or its last release at which the serving site removes it for good, like `site remove-run`.
+# With inf it keeps every run. A run that an atlas uses always stays.
+retention_days = inf
+
 # A table replaces any of these keys, except datasets, for one dataset:
 # [dataset.tumours]
 # researchers = ["ada"]
@@ -95,6 +100,7 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     accept_inconclusive: bool = False
     mix_lineages: bool = True
     """False if a file of format version 1 or 2 omits it, because its steward has not consented."""
+    retention_days: Annotated[float, msgspec.Meta(ge=1)] = math.inf
 
     def check_spec(self, request: RunRequest, site: str) -> None:
         """Raise `PolicyError` unless the run may use its links and its filter at `site`."""

@@ -1,0 +1,37 @@
+"""Applies the policy's retention period at a serving site. The erasure worker deletes what it removes."""
+
+import logging
+import time
+from contextlib import suppress
+
+from fedmatch.errors import PolicyError
+from fedmatch.site.daemon.catch_up import CatchUp
+from fedmatch.site.governance.policy import load_policy
+from fedmatch.site.governance.retention import expire_runs, remove_superseded_datasets
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.restores import is_restored
+
+_LOGGER = logging.getLogger(__name__)
+_FIRST_DELAY_SECONDS, _INTERVAL_SECONDS = 600.0, 3600.0
+"""The first delay lets a site that has been away receive its atlases."""
+
+
+class RetentionTimer:
+    def __init__(self, layout: SiteLayout, catch_up: CatchUp) -> None:
+        self._layout, self._catch_up = layout, catch_up
+        self._next_time = time.monotonic() + _FIRST_DELAY_SECONDS
+
+    def remove_expired_data(self) -> None:
+        """Do nothing until it is due and the site has caught up, because it may lack a run or an atlas until then."""
+        if time.monotonic() < self._next_time:
+            return
+        if self._catch_up.find_rejection() is not None or is_restored(self._layout):
+            self._next_time = time.monotonic() + _FIRST_DELAY_SECONDS
+            return
+        self._next_time = time.monotonic() + _INTERVAL_SECONDS
+        with suppress(PolicyError):  # An invalid policy deletes nothing.
+            if run_ids := expire_runs(self._layout, load_policy(self._layout.policy_path), time.time()):
+                _LOGGER.info("removing %d run(s) that are past retention_days", len(run_ids))
+        if self._catch_up.state.has_pulled_all_servers:
+            for digest in remove_superseded_datasets(self._layout, time.time()):
+                _LOGGER.info("removing the superseded dataset %s, which has no run", digest)
