@@ -13,7 +13,6 @@ from types import SimpleNamespace
 import anndata
 import numpy as np
 import pandas as pd
-from fedmatch.results.receiver import create_receiver_cells
 
 from benchmarks import DATA_DIRECTORY
 from benchmarks.accuracy.datasets import STATED_SCALES, list_declared_lineages
@@ -26,6 +25,7 @@ from fedmatch.links.resolve import read_links, resolve_links
 from fedmatch.protocol.spec import SIDES, Parameters, Spec
 from fedmatch.releases import genes
 from fedmatch.releases.interfaces import ReceivedRelease, ReleasedFields
+from fedmatch.results.cells import ResultCells
 from fedmatch.results.stored import StoredResult
 from tests.datasets.preparation.fixtures import pool_features
 
@@ -56,13 +56,12 @@ def impute_all_genes(name, tables, floor, directory):
     content, imputed = genes.compute_release(request, sender, rna, results["rna"]["pair_metacells"]), {}
     for side, dataset in datasets.items():
         result, fields = StoredResult(None, dataset, results[side]), ReleasedFields()
-        cells = create_receiver_cells(result, np.argsort(dataset.cell_order), result.embed_cells)
+        cells = ResultCells(result)
         genes.apply_releases([ReceivedRelease(request, lambda: content)], cells, fields)
-        values = np.empty((dataset.cell_count, len(rna.feature_names)), np.float32)
-        for tile in fields.generate_imputed_tiles():
-            values[tile.rows, tile.columns] = tile.values
+        pairs, embedding = result.read_pairs(), cells.embedder.embed_cells(np.arange(dataset.cell_count))
+        values = dataset.restore_input_order(np.hstack([item.impute(pairs, embedding) for item in fields.imputers]))
         imputed[side] = pd.DataFrame(values, tables[side].obs_names, rna.feature_names)
-    return pd.DataFrame(fields.gene_qualities, rna.feature_names), imputed
+    return pd.DataFrame(list(fields.gene_qualities.values()), rna.feature_names), imputed
 
 
 def main(name, directory):

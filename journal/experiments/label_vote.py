@@ -18,7 +18,7 @@ from benchmarks.accuracy.metrics import compute_auroc
 from fedmatch.links.resolve import resolve_links
 from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.model import SiteModel
-from fedmatch.numerics.embedding import embed_cells
+from fedmatch.numerics.embedding import CellEmbedder
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Parameters, Spec
 from fedmatch.releases.columns import label_metacells
 
@@ -87,7 +87,7 @@ def score_dataset(name, cache, seed):
         own = np.eye(len(values) + 1)[np.append(labels, -1)[result["pair"]], :-1]
         scores, is_shared = result["score"].astype(float), np.isin(truth, sender.labels) & (truth != "unlabelled")
         metacells = np.repeat(np.arange(dataset.metacell_count), np.diff(dataset.metacell_offsets))
-        embedding, is_labelled = embed_cells(dataset, result, None, None), own.any(1)
+        embedding, is_labelled = CellEmbedder(dataset, result).embed_cells(np.arange(dataset.cell_count)), own.any(1)
         for variant, votes in generate_votes(own, scores, embedding, metacells, np.array(dataset.neighbors)):
             is_correct, is_ranked = is_labelled & (np.array(values)[votes.argmax(1)] == truth), is_shared & is_labelled
             agreements, is_pair_correct = (
