@@ -1,87 +1,108 @@
-"""Measure the time and peak memory of dataset preparation on a synthetic site or on a given file.
+"""Measure `fedmatch site prepare`, import included, under the default policy and an enforced memory limit.
 
-Each thread count runs in a new process, after a small warm-up that loads the compiled kernels. The last line is JSON.
+A case is SIDE:CELLS or SIDE:CELLS:SCENARIO; `tumour` has local cells. Each --python prepares each case
+in turn, so another release can be measured alternately. The last line is JSON.
 """
 
 import argparse
 import json
-import multiprocessing
 import os
+import re
+import resource
+import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import ProcessPoolExecutor
+from itertools import product
 from pathlib import Path
 
-from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.preparation.prepare import prepare_dataset
-from fedmatch.protocol.spec import SIDES
-from fedmatch.site.governance.policy import DEFAULT_MIN_DONOR_COUNT
 from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite
+from fedmatch.synthetic.truth import list_lineages
 from fedmatch.synthetic.writer import write_site
+from fedmatch.system import count_cores
+
+_WARM_UP_CELL_COUNT = 100_000
+"""Enough to compile the kernels of large datasets."""
 
 
-def read_peak_rss() -> int:
-    """Return this process's peak RSS in bytes. Unlike `ru_maxrss`, VmHWM is not inherited from the parent."""
-    status = dict(line.split(":", 1) for line in Path("/proc/self/status").read_text().splitlines())
-    return int(status["VmHWM"].split()[0]) * 1024
+def parse_case(text: str) -> SyntheticSite:
+    side, cell_count, *scenario = text.split(":")
+    return SyntheticSite(side, int(float(cell_count)), 1, 1, *scenario)
 
 
-def measure_preparation(path: Path, options: PrepareOptions, thread_count: int, scratch_directory: Path) -> dict:
-    stage_seconds = {}
+def measure_command(command: list, memory_bytes: int) -> tuple[dict, str]:
+    """RLIMIT_DATA covers all private memory, also what is reserved and never touched, but no file cache."""
 
-    def record_stage(stage: str, fraction: float) -> None:
-        stage_seconds[stage] = round(time.perf_counter() - start, 1)
+    def limit_memory() -> None:
+        resource.setrlimit(resource.RLIMIT_DATA, (memory_bytes, memory_bytes))
 
-    with tempfile.TemporaryDirectory(dir=scratch_directory) as name:
-        write_site(SyntheticSite(options.side, 300, 1, 1), Path(name, "small.h5ad"), thread_count=1)
-        prepare_dataset(Path(name, "small.h5ad"), Path(name, "small"), PrepareOptions(options.side), thread_count=1)
-        start, cpu_start = time.perf_counter(), time.process_time()
-        dataset = prepare_dataset(
-            path, Path(name, "dataset"), options, thread_count=thread_count, report_progress=record_stage
+    start = time.perf_counter()
+    with subprocess.Popen(
+        command,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        preexec_fn=limit_memory if memory_bytes else None,
+    ) as process:
+        output = process.stdout.read()
+        _, status, usage = os.wait4(process.pid, 0)
+    figures = {
+        "seconds": round(time.perf_counter() - start, 1),
+        "core_seconds": round(usage.ru_utime + usage.ru_stime, 1),
+        "peak_gib": round(usage.ru_maxrss / 2**20, 2),
+    }
+    return figures | ({"error": output[-300:]} if status else {}), output
+
+
+def measure_preparation(python: str, site: SyntheticSite, path: Path, thread_count: int, memory_bytes: int = 0) -> dict:
+    lineages = list_lineages(SyntheticSite(site.side, _WARM_UP_CELL_COUNT, 1, 1, site.scenario))
+    with tempfile.TemporaryDirectory(dir=path.parent) as name:
+        program, directory = [python, "-m", "fedmatch"], Path(name, "site")
+        options = ["--directory", directory, "--name", "north"]
+        subprocess.run(
+            [*program, "init", "site", *options, "--server", "hub=https://127.0.0.1:1"], check=True, capture_output=True
         )
-        return {
-            "threads": thread_count,
-            "cells": dataset.cell_count,
-            "metacells": dataset.metacell_count,
-            "seconds": round(time.perf_counter() - start, 2),
-            "cpu_seconds": round(time.process_time() - cpu_start, 2),
-            "peak_rss_bytes": read_peak_rss(),
-            "stage_end_seconds": stage_seconds,
-            "digest": dataset.digest,
-        }
+        config_path = directory / "node.toml"
+        config_path.write_text(re.sub(r"(?s)servers = \[.*?\]\n", "", config_path.read_text()))
+        options += ["--side", site.side, "--lineages", ",".join(lineages), "--donor-column", DONOR_COLUMN]
+        figures, output = measure_command(
+            [*program, "site", "prepare", path, *options, f"--threads={thread_count}"], memory_bytes
+        )
+    if counts := re.search(r"of which ([\d,]+) are in", output):
+        figures["local_cells"] = site.cell_count - int(counts[1].replace(",", ""))
+    return figures
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--side", choices=SIDES, default="rna")
-    parser.add_argument("--cells", type=int, default=3_000_000)
-    parser.add_argument("--metacells", type=int, default=60_000)
-    parser.add_argument("--threads", type=int, nargs="+", default=[1, 8])
-    parser.add_argument("--source", type=Path, help="prepare this file instead of a synthetic site")
-    parser.add_argument("--donor-column", default=DONOR_COLUMN, type=lambda name: name or None, help="'' for none")
-    parser.add_argument("--scratch", type=Path, help="parent of the temporary directory")
+    parser.add_argument("cases", nargs="*", default=["protein:3e6", "protein:3e6:tumour", "rna:3e6"])
+    parser.add_argument("--python", nargs="+", default=[sys.executable])
+    parser.add_argument("--threads", type=int, nargs="+", default=[1, count_cores()])
+    parser.add_argument("--memory", type=float, default=3, help="the limit in GiB; 0 for none")
+    parser.add_argument("--repeats", type=int, default=1)
+    parser.add_argument("--scratch", type=Path, help="keeps the sources for later calls; by default temporary")
     arguments = parser.parse_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
-    options, results = (
-        PrepareOptions(
-            arguments.side,
-            arguments.metacells,
-            min_metacell_donors=DEFAULT_MIN_DONOR_COUNT if arguments.donor_column else 1,
-            donor_column=arguments.donor_column,
-        ),
-        [],
-    )
-    with tempfile.TemporaryDirectory(dir=arguments.scratch) as name:
-        path = arguments.source or Path(name, "source.h5ad")
-        if arguments.source is None:
-            write_site(SyntheticSite(arguments.side, arguments.cells, 1, 1), path, thread_count=max(arguments.threads))
-        for thread_count in arguments.threads:
-            with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
-                results.append(executor.submit(measure_preparation, path, options, thread_count, Path(name)).result())
+    results = []
+    with tempfile.TemporaryDirectory() as name:
+        for case in arguments.cases:
+            site, paths = parse_case(case), []
+            for item in (SyntheticSite(site.side, _WARM_UP_CELL_COUNT, 1, 1, site.scenario), site):
+                paths.append(Path(arguments.scratch or name, f"{item.side}-{item.cell_count}-{item.scenario}.h5ad"))
+                if not paths[-1].exists():
+                    write_site(item, paths[-1], thread_count=min(count_cores(), 8))
+            for python in arguments.python:
+                measure_preparation(
+                    python, SyntheticSite(site.side, _WARM_UP_CELL_COUNT, 1, 1, site.scenario), paths[0], 1
+                )
+            for _, thread_count, python in product(range(arguments.repeats), arguments.threads, arguments.python):
+                figures = measure_preparation(python, site, paths[1], thread_count, int(arguments.memory * 2**30))
+                results.append(
+                    {"case": case, "python": arguments.python.index(python), "threads": thread_count} | figures
+                )
+                print(results[-1], file=sys.stderr)
     print(json.dumps(results))
-    if len({result["digest"] for result in results}) > 1:
-        sys.exit("the digest depends on the thread count")
+    sys.exit(any("error" in result for result in results))
 
 
 if __name__ == "__main__":

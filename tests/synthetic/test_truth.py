@@ -77,7 +77,7 @@ def test_neighbors_in_the_tissue_tend_to_share_a_type():
 
 @pytest.mark.parametrize(
     ("cell_count", "scenario", "message"),
-    [(0, "weak", "0 cells"), (10**9, "weak", "10,000,000"), (5, "unequal", "rna site"), (100, "other", "'other'")],
+    [(0, "weak", "0 cells"), (10**9, "weak", "200,000,000"), (5, "unequal", "rna site"), (100, "other", "'other'")],
 )
 def test_invalid_descriptions_are_refused(cell_count, scenario, message):
     with pytest.raises(InputError, match=message):

@@ -112,7 +112,8 @@ class PreparedDataset:
     floors: Floors
     shared_metacell_count: int
     """Only the first this many meta-cells may leave the site; their neighbours are among them. The rest are local."""
-    source_hash: bytes
+    source_hash: bytes | None
+    """Only releases up to 0.4.0 stored it."""
     feature_names: tuple[str, ...]
     """Every feature of the source; empty in format version 1."""
     donor_names: tuple[str, ...]

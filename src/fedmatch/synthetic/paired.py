@@ -10,10 +10,12 @@ from fedmatch.synthetic.biology import create_stream, generate_proportions
 from fedmatch.synthetic.cohort import DONOR_COUNT, Cells, Cohort
 from fedmatch.synthetic.panel import IMMUNE_PANEL
 from fedmatch.synthetic.sampling import compute_exponential
-from fedmatch.synthetic.sites import MAX_CELL_COUNT, SyntheticSite
+from fedmatch.synthetic.sites import SyntheticSite
 
 _TYPE_COUNT = len(IMMUNE_PANEL.cell_types)
 _SITE_ONLY_TYPE_COUNT = 2
+_MIN_ID_OFFSET = 10_000_000
+"""Separates the ids of the cells that only one side measures."""
 _CELLS_PER_FOLLICLE = 2500
 _FOLLICLE_SPACING_MICROMETRES = 500
 _RADII = np.array([cell_type.radius for cell_type in IMMUNE_PANEL.cell_types])
@@ -40,7 +42,8 @@ class PairedCohort(Cohort):
         positions = self.stream.derive("types").draw_uniform(ids, 1, 0, DONOR_COUNT)[:, 0]
         donors, intervals = np.divmod(np.searchsorted(self._boundaries, positions, side="right"), 2 * _TYPE_COUNT)
         is_unpaired, types = np.divmod(intervals, _TYPE_COUNT)
-        return Cells(ids + is_unpaired * MAX_CELL_COUNT * (1 + SIDES.index(self.site.side)), donors, types)
+        id_offset = max(_MIN_ID_OFFSET, self.site.cell_count) * (1 + SIDES.index(self.site.side))
+        return Cells(ids + is_unpaired * id_offset, donors, types)
 
     def generate_coordinates(self, cells: Cells) -> Array:
         """Return positions in micrometres. Types form rings around follicles; each donor is one band of follicles."""

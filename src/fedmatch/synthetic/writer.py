@@ -161,7 +161,7 @@ def _write_content(
         "label": (types, list(panel.type_names)),
     }
     if is_protein and isinstance(cohort, TissueCohort):
-        images = cohort.get_images(np.arange(site.cell_count))
+        images = cohort.get_images(np.arange(site.cell_count, dtype=np.int32))
         columns["image"] = images, [f"image-{index + 1}" for index in range(IMAGE_COUNT)]
     obs.attrs["column-order"] = np.array(list(columns), h5py.string_dtype())
     for column, (codes, names) in columns.items():

@@ -25,7 +25,7 @@ for side, path in zip(("protein", "rna"), sys.argv[1:]):
 
 def test_digest_is_independent_of_thread_count(tmp_path, monkeypatch):
     monkeypatch.setattr("fedmatch.datasets.preparation.blocks._MAX_BLOCK_ROWS", 300)
-    monkeypatch.setattr("fedmatch.datasets.preparation.scan._MAX_SAMPLE_ENTRIES", 600_000)
+    monkeypatch.setattr("fedmatch.datasets.preparation.scan._MAX_MODEL_ENTRIES", 600_000)
     monkeypatch.setattr("fedmatch.datasets.preparation.denoising._MAX_SHARD_CELLS", 1500)
     monkeypatch.setattr("fedmatch.datasets.preparation.denoising._MAX_SMOOTHED_CELLS", 4000)
     monkeypatch.setattr("fedmatch.datasets.preparation.denoising._LANDMARK_COUNT", 128)
@@ -37,7 +37,7 @@ def test_digest_is_independent_of_thread_count(tmp_path, monkeypatch):
 @pytest.mark.parametrize(("side", "feature_count"), [("protein", 30), ("rna", 300)])
 def test_metacells_are_independent_of_row_order_and_cell_names(tmp_path, monkeypatch, side, feature_count):
     monkeypatch.setattr("fedmatch.datasets.preparation.blocks._MAX_BLOCK_ROWS", 300)
-    monkeypatch.setattr("fedmatch.datasets.preparation.scan._MAX_SAMPLE_ENTRIES", 30_000)
+    monkeypatch.setattr("fedmatch.datasets.preparation.scan._MAX_MODEL_ENTRIES", 30_000)
     generator = np.random.default_rng(1)  # Seed 0 would repeat the cell types as donors.
     counts, donors = generate_counts(2000, feature_count)[0], generator.integers(5, size=2000).astype(str)
     counts[:100], counts[100:110] = counts[-100:], 0

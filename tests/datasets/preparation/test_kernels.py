@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from scipy.spatial.distance import cdist
 
-from fedmatch.datasets.preparation.denoising import denoise_cells
+from fedmatch.datasets.preparation.denoising import denoise_cells, fit_whitening
 from fedmatch.datasets.preparation.graph import DonorPenalty, find_nearest_keys, find_neighbors
 from fedmatch.datasets.preparation.partition import compute_centroids, partition_cells, refine_partition
 from fedmatch.datasets.preparation.workers import Workers
@@ -82,7 +82,9 @@ def test_denoising_separates_overlapping_clusters(monkeypatch, max_smoothed_cell
     def compute_label_agreement(coordinates):
         return (labels[find_neighbors(coordinates, Workers())] == labels[:, None]).mean()
 
-    denoised = denoise_cells(points, DonorPenalty(0.0, np.zeros(3000, np.int32)), Workers())
+    denoised, _ = denoise_cells(
+        points, fit_whitening(points, Workers()), DonorPenalty(0.0, np.zeros(3000, np.int32)), Workers()
+    )
     assert 1 - compute_label_agreement(denoised) < 0.5 * (1 - compute_label_agreement(points))
 
 

@@ -122,7 +122,7 @@ def test_feature_scaled_by_1000_keeps_the_components(tmp_path, side):
 
 
 def test_sample_of_sorted_input_covers_every_type(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedmatch.datasets.preparation.scan._MAX_SAMPLE_ENTRIES", 5000)
+    monkeypatch.setattr("fedmatch.datasets.preparation.scan._MAX_MODEL_ENTRIES", 5000)
     monkeypatch.setattr("fedmatch.datasets.preparation.blocks._MAX_BLOCK_ROWS", 100)
     counts, labels = generate_counts(3000)
     order = np.argsort(labels)

@@ -28,13 +28,13 @@ def overwrite_in_another_process(path):
 
 def write_during_read(monkeypatch, write):
     """Call `write` when the source has been opened, and before its cell names are read."""
-    read_cell_names = FileSource.read_cell_names
+    iterate_cell_names = FileSource.iterate_cell_names
 
     def write_and_read(source):
         write()
-        return read_cell_names(source)
+        return iterate_cell_names(source)
 
-    monkeypatch.setattr(FileSource, "read_cell_names", write_and_read)
+    monkeypatch.setattr(FileSource, "iterate_cell_names", write_and_read)
 
 
 def test_file_that_is_saved_during_a_read_is_complete_and_the_read_fails(tmp_path, monkeypatch):

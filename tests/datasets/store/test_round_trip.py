@@ -87,7 +87,6 @@ def format_values(column):
 def small_blocks(monkeypatch):
     monkeypatch.setattr(blocks, "_MAX_BLOCK_ROWS", 37)
     monkeypatch.setattr(writer, "_BLOCK_ENTRY_COUNT", 700)
-    monkeypatch.setattr(writer, "_SEGMENT_ENTRY_COUNT", 200)
     for module in (reader, writer):
         monkeypatch.setattr(module, "COLUMN_BLOCK_ROW_COUNT", 128)
 

@@ -1,15 +1,22 @@
 """Row blocks of a source in a canonical form that is independent of the file format."""
 
-from typing import NamedTuple
+from abc import abstractmethod
+from collections.abc import Callable, Iterator, Sequence
+from itertools import chain
+from typing import NamedTuple, TypeVar
 
 import numpy as np
+from scipy.sparse import csr_array
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.kernels import compile_borrowing
 
 _MAX_BLOCK_ENTRIES = 2**23
 _MAX_BLOCK_ROWS = 2**14
+
+_Result = TypeVar("_Result")
 
 
 class Block(NamedTuple):
@@ -23,21 +30,34 @@ class Block(NamedTuple):
     def row_count(self) -> int:
         return len(self.offsets) - 1
 
+    def slice_rows(self, rows: slice) -> "Block":
+        offsets = self.offsets[rows.start : rows.stop + 1]
+        return Block(
+            offsets - offsets[0], self.features[offsets[0] : offsets[-1]], self.values[offsets[0] : offsets[-1]]
+        )
+
     def select_rows(self, is_selected: Array) -> "Block":
-        if is_selected.all():
-            return self
-        lengths = np.diff(self.offsets)
-        entries = np.repeat(is_selected, lengths)
-        return Block(compute_offsets(lengths[is_selected]), self.features[entries], self.values[entries])
+        return self if is_selected.all() else self.take_rows(np.flatnonzero(is_selected))
 
     def take_rows(self, rows: Array) -> "Block":
-        lengths = self.offsets[rows + 1] - self.offsets[rows]
-        offsets = compute_offsets(lengths)
-        entries = np.arange(offsets[-1]) + np.repeat(self.offsets[rows] - offsets[:-1], lengths)
-        return Block(offsets, self.features[entries], self.values[entries])
+        offsets = compute_offsets(self.offsets[rows + 1] - self.offsets[rows])
+        output = Block(offsets, np.empty(offsets[-1], np.int32), np.empty(offsets[-1], np.float32))
+        _copy_rows(self, rows, output)
+        return output
+
+
+@compile_borrowing
+def _copy_rows(block: Block, rows: Array, output: Block) -> None:
+    for index in range(len(rows)):
+        source, target = np.uint64(block.offsets[rows[index]]), np.uint64(output.offsets[index])
+        for entry in range(np.uint64(output.offsets[index + 1]) - target):
+            output.features[target + entry] = block.features[source + entry]
+            output.values[target + entry] = block.values[source + entry]
 
 
 def concatenate_blocks(blocks: list[Block]) -> Block:
+    if len(blocks) == 1:
+        return blocks[0]
     offsets, features, values = zip(*blocks, strict=True)
     lengths = np.concatenate([np.diff(member) for member in offsets])
     return Block(compute_offsets(lengths), np.concatenate(features), np.concatenate(values))
@@ -52,18 +72,22 @@ def split_range(count: int, step: int) -> list[slice]:
     return [slice(start, min(start + step, count)) for start in range(0, count, step)]
 
 
+def _get_block_row_count(source: CellSource) -> int:
+    return min(_MAX_BLOCK_ROWS, max(1, _MAX_BLOCK_ENTRIES // len(source.feature_names)))
+
+
 def get_block_ranges(source: CellSource) -> list[slice]:
     """Return the rows of each block; they depend only on the shape of the matrix."""
-    return split_range(source.cell_count, min(_MAX_BLOCK_ROWS, max(1, _MAX_BLOCK_ENTRIES // len(source.feature_names))))
+    return split_range(source.cell_count, _get_block_row_count(source))
 
 
-@compile_kernel
+@compile_borrowing
 def _compress_rows(matrix: Array, offsets: Array, features: Array, values: Array) -> None:
-    count = 0
+    count = np.uint64(0)
     for row in range(matrix.shape[0]):
         for feature in range(matrix.shape[1]):
             features[count], values[count] = feature, matrix[row, feature]
-            count += matrix[row, feature] != 0
+            count += np.uint64(matrix[row, feature] != 0)
         offsets[row + 1] = count
 
 
@@ -75,10 +99,37 @@ def compress_matrix(matrix: Array) -> Block:
     return Block(offsets, features[:-1], values[:-1])
 
 
+@compile_borrowing
+def _expand_rows(block: Block, matrix: Array) -> None:
+    for row in range(len(matrix)):
+        for entry in range(np.uint64(block.offsets[row]), np.uint64(block.offsets[row + 1])):
+            matrix[row, np.uint32(block.features[entry])] = block.values[entry]
+
+
 def expand_block(block: Block, feature_count: int) -> Array:
     matrix = np.zeros((block.row_count, feature_count), np.float32)
-    matrix[np.repeat(np.arange(block.row_count), np.diff(block.offsets)), block.features] = block.values
+    _expand_rows(block, matrix)
     return matrix
+
+
+class PackedSource(CellSource):
+    """A source that decodes whole groups of rows. `map_blocks` reads each group once."""
+
+    @property
+    @abstractmethod
+    def group_offsets(self) -> Sequence[int]:
+        """The boundaries of the groups, none of which is empty."""
+
+    @abstractmethod
+    def read_group(self, index: int) -> Block: ...
+
+    def read_rows(self, start: int, stop: int) -> csr_array:
+        blocks, offsets = [compress_matrix(np.zeros((0, 0)))], self.group_offsets
+        for index, first_row in enumerate(offsets[:-1]):
+            if first_row < stop and start < offsets[index + 1]:
+                blocks.append(self.read_group(index).slice_rows(slice(max(start - first_row, 0), stop - first_row)))
+        block = concatenate_blocks(blocks)
+        return csr_array(block[::-1], (block.row_count, len(self.feature_names)))
 
 
 def read_block(source: CellSource, rows: slice) -> Block:
@@ -95,3 +146,26 @@ def read_block(source: CellSource, rows: slice) -> Block:
         np.require(matrix.indices, np.int32, ("C", "W")),
         np.require(matrix.data, np.float32, ("C", "W")),
     )
+
+
+def map_blocks(
+    source: CellSource, function: Callable[[slice, Block], _Result], workers: Workers, stage: str, first_row: int = 0
+) -> Iterator[_Result]:
+    """Yield `function(rows, block)` for the consecutive blocks of `source` from `first_row` on.
+
+    Their boundaries depend on how `source` is stored. `function` must not change its block.
+    """
+    step = _get_block_row_count(source)
+    if isinstance(source, PackedSource):
+        offsets = source.group_offsets
+    else:
+        offsets = [*range(0, source.cell_count, step), source.cell_count]
+
+    def map_group(index: int) -> list[_Result]:
+        start, stop = offsets[index : index + 2]
+        group = source.read_group(index) if isinstance(source, PackedSource) else read_block(source, slice(start, stop))
+        ranges = (slice(row, min(row + step, stop)) for row in range(max(start, first_row), stop, step))
+        return [function(rows, group.slice_rows(slice(rows.start - start, rows.stop - start))) for rows in ranges]
+
+    indices = [index for index, stop in enumerate(offsets[1:]) if stop > first_row]
+    return chain.from_iterable(workers.map_items(map_group, indices, stage))

@@ -6,10 +6,10 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.partition import Partition
-from fedmatch.datasets.preparation.scan import EMPTY_HASH
+from fedmatch.datasets.preparation.sampling import EMPTY_HASH
 
 
-class StoredOrder(NamedTuple):
+class ExpandedPartition(NamedTuple):
     rows: Array
     """int32[cell]: the input row of each stored cell."""
     metacell_offsets: Array
@@ -35,13 +35,13 @@ class DistinctCells(NamedTuple):
         """Return the cell of each input row; -1 for an empty one."""
         return Partition(self.sorted_rows[self.empty_count :], self.offsets).get_metacells(len(self.sorted_rows))
 
-    def expand_partition(self, partition: Partition) -> StoredOrder:
+    def expand_partition(self, partition: Partition) -> ExpandedPartition:
         """Put each duplicate row behind its cell in `partition`, and the empty rows into the last meta-cell."""
         copy_counts = np.diff(self.offsets)[partition.order]
         ends = np.cumsum(copy_counts)
         copy_indices = np.arange(ends[-1]) - np.repeat(ends - copy_counts, copy_counts)
         rows = self.sorted_rows[np.repeat(self.offsets[partition.order], copy_counts) + copy_indices]
-        return StoredOrder(
+        return ExpandedPartition(
             np.concatenate([rows, self.sorted_rows[: self.empty_count]]),
             np.concatenate([[0], ends[partition.offsets[1:-1] - 1], [len(self.sorted_rows)]]),
             np.pad(copy_indices > 0, (0, self.empty_count)),

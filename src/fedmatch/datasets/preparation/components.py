@@ -1,17 +1,18 @@
 """Principal components, fitted on a sample of cells and applied to all of them."""
 
-from functools import partial
+from dataclasses import dataclass, fields
+from functools import cached_property, partial
 from typing import NamedTuple
 
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.preparation.blocks import Block, get_block_ranges, read_block, split_range
+from fedmatch.datasets.preparation.blocks import Block, map_blocks, split_range
 from fedmatch.datasets.preparation.normalization import FeatureMoments, Normalization, compute_moments, normalize_block
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.errors import InputError
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_kernel
 from fedmatch.numerics.linear_algebra import decompose_symmetric, multiply_matrices, sum_rows
 
 _COMPONENT_COUNT = 50
@@ -49,7 +50,8 @@ class Standardization(NamedTuple):
         return np.minimum(bounds, self.caps[:, None])
 
 
-class Projection(NamedTuple):
+@dataclass(frozen=True)
+class Projection:
     standardization: Standardization
     loadings: Array
     """float32[feature, component]"""
@@ -57,6 +59,14 @@ class Projection(NamedTuple):
     """float32[component]: the product of the mean cell and the loadings."""
     scale: float
     """The value of one integer step of a component."""
+
+    @cached_property
+    def scaled_parameters(self) -> tuple[Array, Array]:
+        """The padded loadings and intercepts in units of `scale`."""
+        return _pad_columns(self.loadings / self.scale), _pad_columns(self.intercepts / self.scale)
+
+    def __getstate__(self) -> dict[str, object]:
+        return {item.name: getattr(self, item.name) for item in fields(self)}  # Unpickled arrays would not be aligned.
 
 
 @compile_kernel
@@ -116,15 +126,25 @@ def _add_transposed_product(block: Block, matrix: Array, product: Array) -> None
 
 
 def _project_block(block: Block, loadings: Array, intercepts: Array) -> Array:
-    scores = np.tile(-intercepts, (block.row_count, 1))
+    scores = allocate_aligned((block.row_count, _SUBSPACE_SIZE), np.float32)
+    scores[:] = -intercepts
     _add_product(block, loadings, scores)
     return scores
 
 
+@compile_borrowing
+def _round_scores(scores: Array, components: Array) -> None:
+    for row in range(len(components)):
+        for column in range(components.shape[1]):
+            components[row, column] = np.rint(
+                min(max(scores[row, column], np.float32(-_MAX_INTEGER)), np.float32(_MAX_INTEGER))
+            )
+
+
 def _pad_columns(matrix: Array) -> Array:
     """Return `matrix` in float32 with the fixed width that lets the product kernels unroll their inner loops."""
-    padded = np.zeros((*matrix.shape[:-1], _SUBSPACE_SIZE), np.float32)
-    padded[..., : matrix.shape[-1]] = matrix
+    padded = allocate_aligned((*matrix.shape[:-1], _SUBSPACE_SIZE), np.float32)
+    padded[..., : matrix.shape[-1]], padded[..., matrix.shape[-1] :] = matrix, 0
     return padded
 
 
@@ -188,7 +208,7 @@ def _find_principal_axes(
     donor_factor = _factorize_donor_covariance(blocks, donors, means)
 
     def multiply_block(loadings: Array, intercepts: Array, block: Block) -> Array:
-        scores, product = _project_block(block, loadings, intercepts), np.zeros_like(loadings)
+        scores, product = _project_block(block, loadings, intercepts), _pad_columns(loadings[:, :0])
         _add_transposed_product(block, scores, product)
         return product - np.outer(means, sum_rows(scores.T))
 
@@ -237,23 +257,27 @@ def fit_projection(
     return Projection(standardization, loadings, multiply_matrices(moments.means[None], loadings)[0], scale)
 
 
+def project_block(block: Block, normalization: Normalization, projection: Projection) -> Array:
+    """Return int16 components in units of `projection.scale`."""
+    block = projection.standardization.scale_block(block, normalization)
+    scores = _project_block(block, *projection.scaled_parameters)
+    components = np.empty((len(scores), projection.loadings.shape[1]), np.int16)
+    _round_scores(scores, components)
+    return components
+
+
 def project_cells(
     source: CellSource, cell_indices: Array, normalization: Normalization, projection: Projection, workers: Workers
 ) -> Array:
-    """Return int16 components in units of `projection.scale`, with each input row's in row `cell_indices[row]`.
+    """Return the results of `project_block`, with each input row's in row `cell_indices[row]`.
 
     Empty cells have the index -1, and that additional last row is zero.
     """
-    component_count = projection.loadings.shape[1]
-    components = np.empty((cell_indices.max() + 2, component_count), np.int16)
-    loadings = _pad_columns(projection.loadings / projection.scale)
-    intercepts = _pad_columns(projection.intercepts / projection.scale)
+    components = np.empty((cell_indices.max() + 2, projection.loadings.shape[1]), np.int16)
 
-    def project_rows(rows: slice) -> None:
-        block = projection.standardization.scale_block(read_block(source, rows), normalization)
-        scores = _project_block(block, loadings, intercepts)[:, :component_count]
-        components[cell_indices[rows]] = np.rint(np.clip(scores, -_MAX_INTEGER, _MAX_INTEGER)).astype(np.int16)
+    def project_rows(rows: slice, block: Block) -> None:
+        components[cell_indices[rows]] = project_block(block, normalization, projection)
 
-    workers.run_items(project_rows, get_block_ranges(source), "Projecting")
+    list(map_blocks(source, project_rows, workers, "Projecting"))
     components[-1] = 0
     return components

@@ -13,9 +13,10 @@ from fedmatch.datasets.preparation.graph import (
     find_nearest_keys,
     find_neighbors,
 )
+from fedmatch.datasets.preparation.nearest import KeyIndex
 from fedmatch.datasets.preparation.partition import compute_centroids, partition_cells
 from fedmatch.datasets.preparation.workers import Workers
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.kernels import compile_borrowing, compile_kernel
 from fedmatch.numerics.linear_algebra import decompose_symmetric, multiply_matrices
 from fedmatch.numerics.vectors import transform_rows
 
@@ -28,12 +29,14 @@ _MAX_SHARD_CELLS = 20_480
 _MAX_SMOOTHED_CELLS = 4 * _MAX_SHARD_CELLS
 _LANDMARK_COUNT = 2048
 _NEAREST_LANDMARK_COUNT = 6
-_CELLS_PER_CHUNK = 8192
+_CENTER_COUNT, _LISTING_COUNT = 64, 4
+_CELLS_PER_CHUNK, _CELLS_PER_PRODUCT = 8192, 2048
 _STAGE = "Denoising"
 
 
-def _fit_whitening(sample: Array, workers: Workers) -> Array:
+def fit_whitening(components: Array, workers: Workers) -> Array:
     """Return a map that shrinks the directions in which neighbouring cells differ most. It lengthens no vector."""
+    sample = components[:_MAX_WHITENING_CELLS, :_POINT_WIDTH]
     differences = sample.astype(np.float64) - sample[find_neighbors(sample, workers)[:, 2]]
     variances, axes = decompose_symmetric(multiply_matrices(differences.T, differences))
     # The offset bounds the gain of directions without noise, such as one that separates duplicate cells.
@@ -77,35 +80,62 @@ def _smooth_shards(points: Array, penalty: DonorPenalty, workers: Workers, stage
     return np.concatenate(list(workers.map_items(smooth_shard, shards, stage)))
 
 
-def _shrink_to_landmarks(points: Array, penalty: DonorPenalty, workers: Workers) -> None:
-    """Move each of `points` towards its nearest landmarks, which are the centroids of groups of a smoothed sample."""
-    sample = np.arange(_MAX_SMOOTHED_CELLS)
-    smoothed = _smooth_shards(points[sample], penalty.take_rows(sample), workers, None)
-    partition = partition_cells(smoothed, _LANDMARK_COUNT, len(sample) // (4 * _LANDMARK_COUNT), workers)
-    keys = compute_centroids(points, partition).astype(np.float32)
-    targets = (compute_centroids(smoothed, partition) * (_NEIGHBOR_WEIGHT / _NEAREST_LANDMARK_COUNT)).astype(np.float32)
-
-    def shrink_rows(rows: slice) -> None:
-        values = points[rows] * np.float32(1 - _NEIGHBOR_WEIGHT)
-        for nearest in find_nearest_keys(points[rows], keys, _NEAREST_LANDMARK_COUNT).T:
-            values += targets.take(nearest, axis=0)
-        points[rows] = np.rint(values)
-
-    workers.run_items(shrink_rows, split_range(len(points), _CELLS_PER_CHUNK), _STAGE)
+@compile_borrowing
+def _move_to_targets(points: Array, nearest: Array, targets: Array) -> None:
+    for row in range(len(points)):
+        for column in range(_POINT_WIDTH):
+            value = points[row, column] * np.float32(1 - _NEIGHBOR_WEIGHT)
+            for rank in range(_NEAREST_LANDMARK_COUNT):
+                value += targets[np.uint32(nearest[row, rank]), column]
+            points[row, column] = np.rint(value)
 
 
-def denoise_cells(components: Array, penalty: DonorPenalty, workers: Workers) -> Array:
-    """Return int16 coordinates, `_POINT_WIDTH` wide, for `components`, whose rows are in pseudorandom order."""
-    components = components[:, :_POINT_WIDTH]
-    whitening = _fit_whitening(components[:_MAX_WHITENING_CELLS], workers)
+class Landmarks:
+    """The centroids of groups of a smoothed sample of the int16 `points`."""
+
+    def __init__(self, points: Array, penalty: DonorPenalty, workers: Workers, is_exhaustive: bool) -> None:
+        sample = np.arange(_MAX_SMOOTHED_CELLS)
+        smoothed = _smooth_shards(points[sample], penalty.take_rows(sample), workers, None)
+        partition = partition_cells(smoothed, _LANDMARK_COUNT, len(sample) // (4 * _LANDMARK_COUNT), workers)
+        self._keys, self._index = compute_centroids(points, partition).astype(np.float32), None
+        weight = _NEIGHBOR_WEIGHT / _NEAREST_LANDMARK_COUNT
+        self._targets = (compute_centroids(smoothed, partition) * weight).astype(np.float32)
+        if not is_exhaustive:
+            keys = np.rint(self._keys).astype(np.int16)
+            self._index = KeyIndex(keys, _CENTER_COUNT, _LISTING_COUNT, _NEAREST_LANDMARK_COUNT)
+
+    def shrink_points(self, points: Array) -> None:
+        """Move each of `points` in place towards its nearest landmarks."""
+        if self._index:
+            nearest = self._index.find_keys(points, _NEAREST_LANDMARK_COUNT)
+        else:
+            nearest = find_nearest_keys(points, self._keys, _NEAREST_LANDMARK_COUNT)
+        _move_to_targets(points, nearest, self._targets)
+
+
+def whiten_components(components: Array, whitening: Array) -> Array:
+    """Return int16 coordinates, `_POINT_WIDTH` wide."""
     points = np.zeros((len(components), _POINT_WIDTH), np.int16)
-
-    def whiten_rows(rows: slice) -> None:
-        whitened = np.clip(transform_rows(components[rows], whitening), -32767, 32767)
-        points[rows, : components.shape[1]] = np.rint(whitened)
-
-    workers.run_items(whiten_rows, split_range(len(points), _CELLS_PER_CHUNK))
-    if len(points) <= _MAX_SMOOTHED_CELLS:
-        return _smooth_shards(points, penalty, workers, _STAGE)
-    _shrink_to_landmarks(points, penalty, workers)
+    for rows in split_range(len(points), _CELLS_PER_PRODUCT):
+        whitened = transform_rows(components[rows, :_POINT_WIDTH], whitening)
+        points[rows, : len(whitening)] = np.rint(np.clip(whitened, -32767, 32767, out=whitened), out=whitened)
     return points
+
+
+def denoise_cells(
+    components: Array, whitening: Array, penalty: DonorPenalty, workers: Workers, *, is_exhaustive: bool = False
+) -> tuple[Array, Landmarks | None]:
+    """Return the denoised result of `whiten_components`, and the landmarks if there are enough cells to need them.
+
+    The rows of `components` are in pseudorandom order.
+    With `is_exhaustive`, every landmark is compared with every cell, as releases up to 0.4.0 did.
+    """
+    chunks = split_range(len(components), _CELLS_PER_CHUNK)
+    points = np.concatenate(
+        list(workers.map_items(lambda rows: whiten_components(components[rows], whitening), chunks))
+    )
+    if len(points) <= _MAX_SMOOTHED_CELLS:
+        return _smooth_shards(points, penalty, workers, _STAGE), None
+    landmarks = Landmarks(points, penalty, workers, is_exhaustive)
+    workers.run_items(lambda rows: landmarks.shrink_points(points[rows]), chunks, _STAGE)
+    return points, landmarks

@@ -1,10 +1,13 @@
 """The donors of a source, and the correction of their effects."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.partition import Partition, partition_cells
 from fedmatch.datasets.preparation.workers import Workers
+from fedmatch.datasets.sources.annotations import drop_unused_categories
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.datasets.sources.donor_values import check_donor_values
 from fedmatch.errors import InputError
@@ -21,17 +24,23 @@ _MIN_MIXING = 0.1
 """A donor is isolated if its cells share their clusters with less than this fraction of the expected other cells."""
 
 
-def read_donors(source: CellSource, donor_column: str, *, checks_values: bool = True) -> tuple[Array, tuple[str, ...]]:
-    """Return each cell's donor as an int32 index into the sorted donor names, and those names."""
+class RowDonors(NamedTuple):
+    indices: Array
+    """int32[input row]: an index into `names`, or 0 if that is empty."""
+    names: tuple[str, ...]
+    """Sorted."""
+
+
+def read_donors(source: CellSource, donor_column: str, *, checks_values: bool = True) -> RowDonors:
     if donor_column not in source.column_names:
         raise InputError(f"donor column {donor_column!r} does not exist; the columns are {list(source.column_names)}")
-    donors, values = source.read_column(donor_column).factorize()
-    if (donors < 0).any():
-        raise InputError(f"donor column {donor_column!r} has no value for {np.count_nonzero(donors < 0)} cells")
-    names, indices = np.unique([str(value) for value in values], return_inverse=True)
+    column = drop_unused_categories(source.read_column(donor_column))
+    if missing_count := np.count_nonzero(column.codes < 0):
+        raise InputError(f"donor column {donor_column!r} has no value for {missing_count} cells")
+    names, indices = np.unique([str(value) for value in column.categories], return_inverse=True)
     if checks_values:
         check_donor_values(donor_column, names.tolist(), source.cell_count)
-    return indices.astype(np.int32)[donors], tuple(names.tolist())
+    return RowDonors(indices.astype(np.int32)[column.codes], tuple(names.tolist()))
 
 
 @compile_kernel
@@ -54,17 +63,23 @@ def _add_to_groups(components: Array, groups: Array, sums: Array) -> None:
 
 
 @compile_kernel
-def _subtract_offsets(components: Array, offsets: Array, groups: Array, corrected: Array) -> Array:
+def _subtract_offsets(components: Array, offsets: Array, groups: Array, corrected: Array) -> None:
     for row in range(len(components)):
         for column in range(components.shape[1]):
             value = components[row, column] - offsets[groups[row], column]
             corrected[row, column] = np.rint(min(max(value, -32767.0), 32767.0))
-    return corrected
+
+
+def subtract_offsets(components: Array, offsets: Array, groups: Array, output: Array | None = None) -> Array:
+    """Return the int16 `components` minus the rounded `offsets[groups]`, in `output` if that is given."""
+    output = np.empty_like(components) if output is None else output
+    _subtract_offsets(components, offsets, groups, output)
+    return output
 
 
 def _average_clusters(components: Array, donors: Array, offsets: Array) -> tuple[Array, Array]:
     """Cluster the corrected cells. Return the cell count and the uncorrected mean of each cluster and donor."""
-    corrected = _subtract_offsets(components, offsets, donors, np.empty_like(components))
+    corrected = subtract_offsets(components, offsets, donors)
     clusters = partition_cells(corrected, _CLUSTER_COUNT, 1, Workers()).get_metacells(len(components))
     groups, shape = clusters * len(offsets) + donors, (_CLUSTER_COUNT, len(offsets))
     counts, sums = np.bincount(groups, minlength=shape[0] * shape[1]), np.zeros((shape[0] * shape[1], offsets.shape[1]))
@@ -106,7 +121,6 @@ def _fit_offsets(components: Array, donors: Array, donor_count: int) -> Array:
     return offsets
 
 
-def remove_donor_offsets(components: Array, donors: Array) -> None:
-    """Subtract each donor's offset in place from the int16 `components`, whose rows are in pseudorandom order."""
-    offsets = _fit_offsets(components[:_MAX_SAMPLE_CELLS], donors[:_MAX_SAMPLE_CELLS], donors.max() + 1)
-    _subtract_offsets(components, offsets, donors, components)
+def fit_donor_offsets(components: Array, donors: Array) -> Array:
+    """Return each donor's offset in the int16 `components`, whose rows are in pseudorandom order."""
+    return _fit_offsets(components[:_MAX_SAMPLE_CELLS], donors[:_MAX_SAMPLE_CELLS], donors.max() + 1)

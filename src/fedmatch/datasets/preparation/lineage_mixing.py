@@ -56,16 +56,22 @@ def _subtract_rows(points: Array, offsets: Array) -> Array:
     return np.rint(np.clip(points - offsets, -32767, 32767)).astype(np.int16)
 
 
-def center_donors(points: Array, cell_groups: Array, donors: Array) -> None:
-    """In each of `cell_groups`, move every donor's int16 `points` in place to a mean in which none has over a third."""
-    for group in range(cell_groups.max() + 1):
+def center_donors(points: Array, cell_groups: Array, donors: Array) -> Array:
+    """In each of `cell_groups`, move every donor's int16 `points` in place to a mean in which none has over a third.
+
+    Return float64[group, donor, column]: what has been subtracted.
+    """
+    all_offsets = np.zeros((cell_groups.max() + 1, donors.max() + 1, points.shape[1]))
+    for group in range(len(all_offsets)):
         by_donor = _group_by_donor(np.flatnonzero(cell_groups == group), donors)
         sizes, means = np.diff(by_donor.offsets), np.rint(compute_centroids(points, by_donor)).astype(np.int64)
         weights = np.minimum(sizes, np.sort(sizes)[-_MIN_DONOR_COUNT])
         offsets = means - weights @ means // weights.sum()
+        all_offsets[group, donors[by_donor.order[by_donor.offsets[:-1]]]] = offsets
         for cells, offset in zip(np.split(by_donor.order, by_donor.offsets[1:-1]), offsets, strict=True):
             for chunk in split_range(len(cells), _CELLS_PER_CHUNK):
                 points[cells[chunk]] = _subtract_rows(points[cells[chunk]], offset)
+    return all_offsets
 
 
 def _find_mixable_cells(cells: Array, donors: Array, floors: Floors) -> Array:

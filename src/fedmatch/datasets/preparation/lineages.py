@@ -1,6 +1,6 @@
 """The lineage calls of a dataset. Those of meta-cells read only means that meet the floors."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import compress
 from typing import NamedTuple
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.preparation.blocks import Block, expand_block, get_block_ranges, read_block
+from fedmatch.datasets.preparation.blocks import Block, expand_block, map_blocks
 from fedmatch.datasets.preparation.normalization import Normalization, linearize_values, read_normalized_blocks
 from fedmatch.datasets.preparation.partition import Partition
 from fedmatch.datasets.preparation.rules import Rules
@@ -70,15 +70,10 @@ def find_lineage_features(feature_names: Sequence[str], side: Side) -> Array:
     return np.array(sorted({index for program in programs for index in program}), np.int64)
 
 
-def _call_source_rows(
-    source: CellSource, normalization: Normalization, panel: MarkerPanel, declared: tuple[str, ...], workers: Workers
-) -> Array:
-    def call_rows(rows: slice) -> Array:
-        values = expand_block(read_block(source, rows), len(source.feature_names))
-        levels = linearize_values(values, normalization.log_parameters) - np.minimum(normalization.feature_baselines, 0)
-        return call_cells(panel.compute_ratios(levels, declared), declared)
-
-    return np.concatenate(list(workers.map_items(call_rows, get_block_ranges(source), "Calling lineages")))
+def _call_block(normalization: Normalization, panel: MarkerPanel, declared: tuple[str, ...], block: Block) -> Array:
+    values = expand_block(block, len(normalization.feature_factors))
+    levels = linearize_values(values, normalization.log_parameters) - np.minimum(normalization.feature_baselines, 0)
+    return call_cells(panel.compute_ratios(levels, declared), declared)
 
 
 def _convert_to_levels(means: Array, normalization: Normalization) -> Array:
@@ -90,11 +85,10 @@ def _convert_to_levels(means: Array, normalization: Normalization) -> Array:
 def _count_detected_genes(source: CellSource, inputs: LineageInput, workers: Workers) -> Array:
     """Return the mean number of positive values in the cells of each population."""
 
-    def count_rows(rows: slice) -> Array:
-        block = read_block(source, rows)
+    def count_rows(rows: slice, block: Block) -> Array:
         return np.diff(np.searchsorted(np.flatnonzero(block.values > 0), block.offsets))
 
-    counts = np.concatenate(list(workers.map_items(count_rows, get_block_ranges(source), "Calling lineages")))
+    counts = np.concatenate(list(map_blocks(source, count_rows, workers, "Calling lineages")))
     structure, is_counted = inputs.structure, inputs.row_metacells >= 0
     populations = structure.populations[inputs.row_metacells[is_counted]]
     return average_groups(counts[is_counted, None], populations, structure.population_count)[:, 0]
@@ -102,12 +96,13 @@ def _count_detected_genes(source: CellSource, inputs: LineageInput, workers: Wor
 
 def call_lineages(
     source: CellSource, options: PrepareOptions, normalization: Normalization, inputs: LineageInput, workers: Workers
-) -> tuple[DatasetLineages, Arrays]:
-    """Return the dataset's lineages and the arrays that it stores."""
+) -> tuple[DatasetLineages, Arrays, Callable[[Block], Array] | None]:
+    """Return the dataset's lineages, the arrays that it stores, and what gives the `cell_lineage_masks` of a block."""
     structure, declared, arrays = inputs.structure, normalize_lineages(options.lineages or ()), {}
     means, sizes = structure.average_populations(inputs.values.T), np.bincount(structure.populations)
     shared_count, is_ambient = structure.shared_population_count, np.zeros(len(sizes), bool)
     further_masks: list[Array] = []
+    call_block = None
     if options.side == "rna":
         programs = _find_program_features(source.feature_names)
         has_levels = inputs.value_scale != "scaled" or not inputs.uses_first_rules
@@ -132,8 +127,9 @@ def call_lineages(
         detected = tuple(compress(LINEAGES, evidence.is_detected_anywhere))
         is_image = _SOLID_TISSUE_LINEAGES.intersection(detected) and not inputs.uses_first_rules
         if inputs.cell_order is not None and (declared or is_image):
-            masks = _call_source_rows(source, normalization, panel, declared or detected, workers)
-            arrays["cell_lineage_masks"] = masks[inputs.cell_order]
+            call_block = partial(_call_block, normalization, panel, declared or detected)
+            masks = map_blocks(source, lambda _, block: call_block(block), workers, "Calling lineages")
+            arrays["cell_lineage_masks"] = np.concatenate(list(masks))[inputs.cell_order]
         if inputs.cell_order is not None and declared and inputs.rules > Rules.RELEASE_0_4:
             ratios = panel.compute_ratios(_convert_to_levels(inputs.values.T, normalization), declared)
             further_masks.append(find_admixed_lineages(ratios, declared))
@@ -145,10 +141,11 @@ def call_lineages(
         undeclared_calls = call_populations(undeclared_evidence, options.side, (), sizes[:shared_count])
         omitted = find_omitted_lineages(undeclared_calls, declared, sizes[:shared_count], is_progenitor)
         lineages = replace(lineages, omitted=omitted)
-    return lineages, arrays | {
+    arrays |= {
         "metacell_lineages": calls.indices[structure.populations],
         "metacell_lineage_masks": np.vstack([np.stack(calls.masks)[:, structure.populations], *further_masks]),
     }
+    return lineages, arrays, call_block
 
 
 def call_regions(
@@ -173,7 +170,7 @@ def call_regions(
     structure = Structure(np.ones(len(sizes), np.float32), np.arange(len(sizes)))
     means = (sums.T / sizes).astype(np.float32)
     inputs = LineageInput(features, means, value_scale, structure, None, row_regions, backgrounds[features])
-    lineages, arrays = call_lineages(source, options, normalization, inputs, workers)
+    lineages, arrays, _ = call_lineages(source, options, normalization, inputs, workers)
     return np.where(lineages.is_callable, arrays["metacell_lineages"], np.uint8(UNKNOWN_INDEX))
 
 

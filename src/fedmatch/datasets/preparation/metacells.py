@@ -8,12 +8,13 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import Floors, meets_floors
 from fedmatch.datasets.options import MIN_METACELL_COUNT
-from fedmatch.datasets.preparation.blocks import compute_offsets, split_range
+from fedmatch.datasets.preparation.blocks import compute_offsets
 from fedmatch.datasets.preparation.graph import find_nearest_keys, find_neighbors
 from fedmatch.datasets.preparation.mixing import Regions, mix_donors
 from fedmatch.datasets.preparation.partition import Partition, compute_centroids, partition_cells, refine_partition
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.errors import InputError
+from fedmatch.numerics.kernels import compile_borrowing
 
 _SEARCHED_TILE_COUNT = 64
 """Makes the graph exact up to 16,384 meta-cells."""
@@ -117,11 +118,20 @@ def regroup_metacells(
     return _complete_metacells(shared, points, local_points, max_count, floors, workers)
 
 
-def _measure_distances(points: Array, rows: Array, centroids: Array, indices: Array) -> Array:
-    """Return the exact squared distance of each `points[rows[i]]` to the int64 `centroids[indices[i]]`."""
+@compile_borrowing
+def _add_squared_differences(points: Array, rows: Array, centroids: Array, indices: Array, sums: Array) -> None:
+    for index in range(len(sums)):
+        total = 0
+        for column in range(points.shape[1]):
+            difference = np.int64(points[rows[index], column]) - centroids[indices[index], column]
+            total += difference * difference
+        sums[index] = total
+
+
+def measure_distances(points: Array, rows: Array, centroids: Array, indices: Array) -> Array:
+    """Return the exact squared distance of each `points[rows[i]]` to `centroids[indices[i]]`; both are int16."""
     distances = np.empty(len(rows), np.int64)
-    for chunk in split_range(len(rows), 2**14):
-        distances[chunk] = np.square(points[rows[chunk]] - centroids[indices[chunk]]).sum(axis=1)
+    _add_squared_differences(points, rows, centroids, indices, distances)
     return distances
 
 
@@ -135,16 +145,16 @@ def remove_strays(points: Array, metacells: Metacells, donors: Array, floors: Fl
         return partition
     owners, centroids = (
         partition.get_metacells(len(points)),
-        np.rint(compute_centroids(points, partition)).astype(np.int64),
+        np.rint(compute_centroids(points, partition)).astype(np.int16),
     )
     rows = np.flatnonzero(owners < shared_count)
-    distances = _measure_distances(points, rows, centroids, owners[rows])
+    distances = measure_distances(points, rows, centroids, owners[rows])
     is_distant = distances > _MIN_STRAY_DISTANCE * np.median(distances)
     rows, distances = rows[is_distant], distances[is_distant]
     local_count = len(centroids) - shared_count
     keys = centroids[shared_count + np.arange(local_count + -local_count % 32) % local_count]
     nearest = find_nearest_keys(points[rows], keys.astype(np.float32), 1)[:, 0]
-    strays = rows[_STRAY_FACTOR * _measure_distances(points, rows, keys, nearest) < distances]
+    strays = rows[_STRAY_FACTOR * measure_distances(points, rows, keys, nearest) < distances]
     order = partition.order[~np.isin(partition.order, strays)]
     offsets = compute_offsets(np.bincount(owners[order], minlength=len(centroids)))
     is_selected = np.arange(len(centroids)) < shared_count

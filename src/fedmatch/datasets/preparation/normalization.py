@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
-from fedmatch.datasets.preparation.blocks import Block, compress_matrix, expand_block, get_block_ranges, read_block
+from fedmatch.datasets.preparation.blocks import Block, compress_matrix, expand_block, map_blocks
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource, ValueScale
@@ -100,7 +100,8 @@ def linearize_values(values: Array, log_parameters: Array) -> Array:
 
 def _subtract_baselines(block: Block, normalization: Normalization) -> Block:
     values = linearize_values(expand_block(block, len(normalization.feature_factors)), normalization.log_parameters)
-    return compress_matrix(np.maximum(values - normalization.feature_baselines, 0))
+    values -= normalization.feature_baselines
+    return compress_matrix(np.maximum(values, 0, out=values))
 
 
 @compile_kernel
@@ -148,10 +149,10 @@ def read_normalized_blocks(
 ) -> Iterator[tuple[slice, Block]]:
     """Yield each range of rows of `source`, in order, with the normalised values of `feature_indices`."""
 
-    def read_rows(rows: slice) -> tuple[slice, Block]:
-        return rows, normalize_block(read_block(source, rows), normalization, feature_indices)
+    def normalize_rows(rows: slice, block: Block) -> tuple[slice, Block]:
+        return rows, normalize_block(block, normalization, feature_indices)
 
-    return workers.map_items(read_rows, get_block_ranges(source), stage)
+    return map_blocks(source, normalize_rows, workers, stage)
 
 
 def _fit_exponential(values: Array) -> Array:

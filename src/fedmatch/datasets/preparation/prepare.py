@@ -1,57 +1,39 @@
-"""Dataset preparation: streaming passes from a source file to meta-cells."""
+"""Dataset preparation: meta-cells from a sample of a source, and streaming passes for the other cells."""
 
-import hashlib
 import shutil
 import tempfile
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
-from fedmatch.arrays import Array
+from fedmatch.arrays import Array, Arrays
 from fedmatch.datasets.options import MIN_METACELL_COUNT, PrepareOptions
-from fedmatch.datasets.preparation.blocks import Block
-from fedmatch.datasets.preparation.cells import DistinctCells, find_distinct_cells
-from fedmatch.datasets.preparation.components import Projection, fit_projection, project_cells
-from fedmatch.datasets.preparation.denoising import denoise_cells
-from fedmatch.datasets.preparation.donors import (
-    count_donors,
-    read_donors,
-    remove_donor_offsets,
-)
-from fedmatch.datasets.preparation.lineage_mixing import center_donors, create_empty_plan, plan_lineages
-from fedmatch.datasets.preparation.lineages import (
-    LineageInput,
-    call_lineages,
-    call_regions,
-    exclude_local_lineages,
-    find_lineage_features,
-)
-from fedmatch.datasets.preparation.metacells import build_metacells, group_all_cells, regroup_metacells, remove_strays
-from fedmatch.datasets.preparation.mixing import compute_donor_penalty, find_regions
-from fedmatch.datasets.preparation.noise import DonorNoise, cluster_metacells
-from fedmatch.datasets.preparation.normalization import (
-    Normalization,
-    fit_normalization,
-    read_normalized_blocks,
-)
-from fedmatch.datasets.preparation.partition import Partition, compute_centroids
-from fedmatch.datasets.preparation.pooling import (
-    FeatureMeans,
-    Membership,
-    average_features,
-    create_membership,
-    fit_backgrounds,
-)
+from fedmatch.datasets.preparation.assignment import assign_cells
+from fedmatch.datasets.preparation.blocks import compute_offsets
+from fedmatch.datasets.preparation.checkpoints import Checkpoints
+from fedmatch.datasets.preparation.donors import RowDonors, read_donors
+from fedmatch.datasets.preparation.fitting import Fit, fit_sample
+from fedmatch.datasets.preparation.names import CellNames, compute_source_hash
 from fedmatch.datasets.preparation.rules import Rules
-from fedmatch.datasets.preparation.scan import SourceScan, encode_cell_names, scan_source
+from fedmatch.datasets.preparation.sampling import Sampling, get_sample_size, plan_sampling
+from fedmatch.datasets.preparation.scan import draw_sample
+from fedmatch.datasets.preparation.stored_order import Column, Run, StoredOrder, describe_columns, write_run
 from fedmatch.datasets.preparation.workers import Workers
-from fedmatch.datasets.preparation.zero_levels import remove_zero_levels
-from fedmatch.datasets.prepared import Description, PreparedDataset, load_dataset, write_array, write_manifest
+from fedmatch.datasets.prepared import (
+    STORED_ORDER_ARRAYS,
+    Description,
+    PreparedDataset,
+    load_dataset,
+    write_array,
+    write_blocks,
+    write_manifest,
+)
+from fedmatch.datasets.sources.annotations import count_codes
 from fedmatch.datasets.sources.base import CellSource, ValueScale
 from fedmatch.datasets.sources.file_source import FileSource
 from fedmatch.datasets.sources.formats import open_source
@@ -60,14 +42,11 @@ from fedmatch.datasets.store.changes import detect_changes
 from fedmatch.datasets.store.manifest import Origin
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import select_linkable_genes
-from fedmatch.numerics.derived import SourceArrays, derive_arrays
-from fedmatch.numerics.linear_algebra import multiply_matrices
-from fedmatch.numerics.structure import Structure
-from fedmatch.protocol.spec import Side
 from fedmatch.storage.files import create_directory, inherit_owner, sync_path
+from fedmatch.system import release_free_memory
 
-_MAX_PANEL_SIZE = 256
-"""From the components of up to this many features, single features can be solved for, so they are pooled as well."""
+_CELL_ARRAYS = ("cell_order", "cell_residuals", *STORED_ORDER_ARRAYS)
+_FIT_NAME, _SAMPLE_RUN_NAME = "fit", "sample"
 
 
 def prepare_dataset(
@@ -81,6 +60,7 @@ def prepare_dataset(
     site_secret: bytes | None = None,
     expected_digest: str | None = None,
     inferred_scale: ValueScale | None = None,
+    checkpoint_directory: Path | None = None,
 ) -> PreparedDataset:
     """Prepare a path or an open source. `output_directory` must not exist; it appears atomically and durably.
 
@@ -88,6 +68,7 @@ def prepare_dataset(
     `inferred_scale` likewise replaces the inference of the value scale.
     `site_secret` keys the noise under a donor floor. None derives the key from the cells, so the noise of overlapping
     datasets could be averaged out. If the dataset lacks `expected_digest`, it gets an earlier release's rules.
+    It continues from the `checkpoint_directory` of an interrupted call with equal cells and arguments.
     """
     options.check_limits()
     if output_directory.exists():
@@ -98,21 +79,34 @@ def prepare_dataset(
             source = stack.enter_context(
                 open_source(source, options.side, options.source, value_scale=options.value_scale)
             )
+        if source.cell_count == 0 or not source.feature_names:
+            raise InputError(
+                f"the matrix is empty: it has {source.cell_count} cells and {len(source.feature_names)} features"
+            )
+        _check_cell_count(source.cell_count, "cells", options)
         create_directory(output_directory.parent)
         directory = Path(tempfile.mkdtemp(".tmp", f".{output_directory.name}.", output_directory.parent))
         inherit_owner(directory)
         try:
             linkable_indices = _get_linkable_indices(source, options, linkable_features)
             workers = Workers(thread_count, report_progress)
-            resolved = msgspec.structs.replace(
+            resolved = replace(
                 options,
                 value_scale=options.value_scale or inferred_scale,
                 is_uncorrected=options.is_uncorrected or expected_digest is not None,
             )
-            write_arrays = partial(
-                _write_arrays, source, directory, resolved, linkable_indices, site_secret, expected_digest, workers
-            )
-            description, secret = _select_rules(write_arrays, expected_digest)
+            with tempfile.TemporaryDirectory(dir=directory) as name:
+                preparation = _Preparation(
+                    source,
+                    resolved,
+                    linkable_indices,
+                    site_secret,
+                    expected_digest,
+                    directory,
+                    checkpoint_directory or Path(name),
+                    workers,
+                )
+                description, secret = _select_rules(preparation.write_dataset, expected_digest)
             interpretation = source.get_interpretation() if isinstance(source, FileSource) else None
             stack.close()  # Raises if the source has changed.
             source_path = cells.absolute() if isinstance(cells, Path) else Path()
@@ -154,277 +148,106 @@ def _get_linkable_indices(source: CellSource, options: PrepareOptions, names: tu
     return np.flatnonzero([name in linkable for name in source.feature_names])
 
 
-def _read_optional_donors(source: CellSource, options: PrepareOptions) -> tuple[Array, tuple[str, ...]]:
+def _read_optional_donors(source: CellSource, options: PrepareOptions) -> RowDonors:
     if options.donor_column is None:
-        return np.zeros(source.cell_count, np.int32), ()
-    donors, names = read_donors(source, options.donor_column)
-    if len(names) < options.min_metacell_donors:
+        return RowDonors(np.zeros(source.cell_count, np.int32), ())
+    donors = read_donors(source, options.donor_column)
+    if len(donors.names) < options.min_metacell_donors:
         raise InputError(
-            f"too few donors: column {options.donor_column!r} has {len(names)}, "
+            f"too few donors: column {options.donor_column!r} has {len(donors.names)}, "
             f"but min_metacell_donors={options.min_metacell_donors}"
         )
-    return donors, names
+    return donors
 
 
-class _Model(NamedTuple):
-    """What is fitted on the sample."""
-
-    normalization: Normalization
-    backgrounds: Array
-    projection: Projection
+class _SampleFit(NamedTuple):
+    fit: Fit
+    """Without the arrays of `columns`, which are in the run `_SAMPLE_RUN_NAME`."""
+    columns: dict[str, Column]
 
 
-def _fit_model(
-    sample: list[Block],
-    donors: Array,
-    feature_count: int,
-    side: Side,
-    value_scale: ValueScale,
-    workers: Workers,
-    has_strict_floors: bool,
-    rescales_genes: bool,
-) -> _Model:
-    normalization = fit_normalization(sample, feature_count, side, value_scale, rescales_genes)
-    projection = fit_projection(sample, donors, normalization, value_scale == "scaled", workers)
-    is_released_raw = has_strict_floors and side == "rna" and normalization.is_identity
-    return _Model(normalization, fit_backgrounds(sample, normalization, is_averaged=is_released_raw), projection)
+class _Preparation(NamedTuple):
+    source: CellSource
+    options: PrepareOptions
+    linkable_indices: Array
+    site_secret: bytes | None
+    expected_digest: str | None
+    directory: Path
+    checkpoint_directory: Path
+    workers: Workers
 
+    def _fit_sample(self, donors: RowDonors, sampling: Sampling, rules: Rules, checkpoints: Checkpoints) -> _SampleFit:
+        value_scale = determine_value_scale(self.source, self.options)
+        with tempfile.TemporaryFile(dir=self.directory) as file:
+            sample = draw_sample(self.source, value_scale, donors, sampling, file, self.workers)
+            if not len(sample.hashes):
+                raise InputError("the matrix is empty: every value is zero")
+            _check_cell_count(len(sample.hashes), "distinct cells with a nonzero value", self.options)
+            fit = fit_sample(sample, self.options, self.linkable_indices, self.site_secret, rules, self.workers)
+        cells = {name: fit.arrays.pop(name) for name in _CELL_ARRAYS if name in fit.arrays}
+        sizes = np.diff(fit.arrays.pop("metacell_offsets"))
+        write_run(checkpoints, _SAMPLE_RUN_NAME, np.repeat(np.arange(len(sizes), dtype=np.int32), sizes), cells, 0)
+        return _SampleFit(fit, describe_columns(cells))
 
-def _average_features(
-    source: CellSource, model: _Model, linkable_indices: Array, membership: Membership, workers: Workers
-) -> tuple[FeatureMeans, Array | float]:
-    """Return the pooled means of the linkable features, and what pooling adds to the meta-cells' components."""
-    read_blocks = partial(read_normalized_blocks, source, model.normalization, workers=workers)
-    standardization, loadings = model.projection.standardization, model.projection.loadings
-    projected = standardization.feature_indices
-    if len(projected) > _MAX_PANEL_SIZE:
-        return average_features(read_blocks, linkable_indices, model.backgrounds, membership, workers), 0.0
-    features, limits = np.union1d(linkable_indices, projected), np.zeros((len(model.backgrounds), 2))
-    limits[projected] = standardization.compute_bounds()
-    means = average_features(read_blocks, features, model.backgrounds, membership, workers, limits)
-    shifts = means.shifts[np.searchsorted(features, projected)].T
-    linkable_means = FeatureMeans(*(array[np.searchsorted(features, linkable_indices)] for array in means))
-    return linkable_means, multiply_matrices(shifts, loadings / standardization.deviations[:, None])
-
-
-def _average_shifted_genes(
-    source: CellSource, model: _Model, indices: Array, donors: Array, membership: Membership, workers: Workers
-) -> tuple[Array, FeatureMeans]:
-    """Return which of the genes `indices` have the offsets of a batch correction, and their means without those."""
-    is_shared = (membership.metacells >= 0) & (membership.metacells < len(membership.neighbors))
-    read_blocks, shifted = remove_zero_levels(
-        partial(read_normalized_blocks, source, model.normalization, workers=workers), indices, donors, is_shared
-    )
-    membership = membership if len(shifted) else membership._replace(noise=None)
-    backgrounds = np.zeros_like(model.backgrounds)
-    return np.isin(indices, shifted), average_features(read_blocks, shifted, backgrounds, membership, workers)
-
-
-class _Cells(NamedTuple):
-    """The result of the first pass. Arrays have an element for each distinct cell, unless they are named after rows."""
-
-    distinct: DistinctCells
-    row_indices: Array
-    """The distinct cell of each input row, or -1."""
-    row_hashes: Array
-    row_donors: Array
-    donor_names: tuple[str, ...]
-    value_scale: ValueScale
-    source_hash: bytes
-
-
-def _scan_cells(
-    source: CellSource, options: PrepareOptions, store_arrays: Callable[..., None], workers: Workers
-) -> tuple[_Cells, SourceScan]:
-    """Validate `source`, store its names and coordinates, and return its cells and the scan with their sample."""
-    if source.cell_count == 0 or not source.feature_names:
-        raise InputError(
-            f"the matrix is empty: it has {source.cell_count} cells and {len(source.feature_names)} features"
+    def _sort_cells(self, rules: Rules, checkpoints: Checkpoints) -> tuple[_SampleFit, StoredOrder]:
+        source, donors = self.source, _read_optional_donors(self.source, self.options)
+        sample_size = get_sample_size(self.options) if rules == Rules.CURRENT else source.cell_count
+        sampling = plan_sampling(count_codes(donors.indices, max(len(donors.names), 1)), sample_size)
+        if not checkpoints.find_file(_SAMPLE_RUN_NAME):
+            checkpoints.delete_file(_FIT_NAME)
+        fit, columns = sample_fit = checkpoints.load_or_compute(
+            _FIT_NAME, partial(self._fit_sample, donors, sampling, rules, checkpoints)
         )
-    _check_cell_count(source.cell_count, "cells", options)
-    row_donors, donor_names = _read_optional_donors(source, options)
-    cell_names = source.read_cell_names()
-    name_offsets, name_bytes = encode_cell_names(cell_names)
-    store_arrays(cell_name_offsets=name_offsets, cell_name_bytes=name_bytes)
-    if (coordinates := source.read_coordinates()) is not None:
-        store_arrays(coordinates=coordinates)
-
-    value_scale = determine_value_scale(source, options)
-    scan = scan_source(source, cell_names, value_scale, workers)
-    distinct = find_distinct_cells(scan.cell_hashes, row_donors)
-    if distinct.empty_count == source.cell_count:
-        raise InputError("the matrix is empty: every value is zero")
-    _check_cell_count(len(distinct.rows), "distinct cells with a nonzero value", options)
-    row_indices = distinct.get_indices()
-    cells = _Cells(distinct, row_indices, scan.cell_hashes, row_donors, donor_names, value_scale, scan.source_hash)
-    return cells, scan
-
-
-def _store_cells(cells: _Cells, components: Array, partition: Partition, store_arrays: Callable[..., None]) -> Array:
-    """Store the arrays that have a row for each cell in stored order; return the input row of each stored cell."""
-    rows, metacell_offsets, is_duplicate = cells.distinct.expand_partition(partition)
-    store_arrays(
-        cell_order=rows,
-        metacell_offsets=metacell_offsets,
-        is_duplicate=is_duplicate,
-        cell_hashes=cells.row_hashes[rows],
-        cell_components=components[cells.row_indices[rows]],
-    )
-    if cells.donor_names:
-        store_arrays(cell_donors=cells.row_donors[rows])
-    return rows
-
-
-def _store_derived_arrays(directory: Path, counts: dict[str, Any], store_arrays: Callable[..., None]) -> Structure:
-    """`counts` and the files in `directory` hold the fields of `SourceArrays`."""
-    arrays = {name: np.load(directory / f"{name}.npy", "r") for name in SourceArrays._fields if name not in counts}
-    derived = derive_arrays(SourceArrays(**arrays | counts))
-    store_arrays(**derived)
-    return Structure(derived["metacell_masses"], derived["metacell_populations"])
-
-
-def _write_arrays(
-    source: CellSource,
-    directory: Path,
-    options: PrepareOptions,
-    linkable_indices: Array,
-    site_secret: bytes | None,
-    expected_digest: str | None,
-    workers: Workers,
-    rules: Rules,
-) -> tuple[Description, bytes]:
-    """Write every array of the dataset to `directory`; return its description and its secret."""
-    checksums = {}
-
-    def store_arrays(**arrays: Array) -> None:
-        checksums.update({name: write_array(directory, name, array) for name, array in arrays.items()})
-
-    floors = options.floors
-    has_strict_floors = rules >= Rules.RELEASE_0_4 and floors.min_donor_count > 1
-    cells, scan = _scan_cells(source, options, store_arrays, workers)
-    rows, value_scale = cells.distinct.rows, cells.value_scale
-    hashes, donors = cells.row_hashes[rows], cells.row_donors[rows]
-    plan = create_empty_plan(len(rows))
-
-    def embed_cells(fitted_cells: Array) -> tuple[_Model, Array, Array]:
-        """Return the model of `fitted_cells`, and every cell's components and denoised coordinates."""
-        sample = scan.select_sample(hashes[fitted_cells])
-        sampled_cells = fitted_cells[: sum(block.row_count for block in sample)]  # They have the smallest hashes.
-        sampled_donors = donors[sampled_cells] * (floors.min_donor_count > 1)
-        model = _fit_model(
-            sample,
-            sampled_donors,
-            len(source.feature_names),
-            options.side,
-            value_scale,
-            workers,
-            has_strict_floors,
-            rules >= Rules.RELEASE_0_4,
-        )
-        del sample
-        components = project_cells(source, cells.row_indices, model.normalization, model.projection, workers)
-        if options.removes_donor_offsets:
-            remove_donor_offsets(components[:-1], donors)
-        center_donors(components[:-1], plan.cell_groups, donors)
-        penalty = compute_donor_penalty(donors, floors.min_donor_count)
-        return model, components, denoise_cells(components[:-1], penalty, workers)
-
-    model, components, points = embed_cells(np.arange(len(rows)))
-    max_count = options.metacell_count
-    if floors.min_donor_count == 1:
-        grouping = group_all_cells(points, max_count, floors, workers)
-    else:
-        regions = find_regions(points, donors, max_count, floors, workers)
-        if rules == Rules.CURRENT and not regions.metacell_counts.all():
-            row_regions = Partition(rows[regions.partition.order], regions.partition.offsets)
-            calls = call_regions(
-                source, options, value_scale, model.normalization, model.backgrounds, row_regions, workers
+        release_free_memory()
+        runs = [Run(checkpoints.get_path(_SAMPLE_RUN_NAME), columns)]
+        if sampling.rates is not None:
+            runs += assign_cells(
+                source, donors.indices, sampling, fit.targets, fit.arrays, columns, checkpoints, self.workers
             )
-            regions, plan = plan_lineages(points, donors, regions, calls, options)
-        try:
-            grouping = build_metacells(points, donors, regions, plan.cell_groups >= 0, max_count, floors, workers)
-        except InputError as error:
-            if plan.outcome.local:
-                raise InputError(f"{error}; {plan.outcome.describe_local_lineages(options.mixes_lineages)}") from error
-            raise
-        del regions
-    if grouping.partition.offsets[grouping.shared_count] < len(rows) or plan.outcome.mixed:
-        # The scales, the axes and the grouping show in the shared values, so a local population must not shape them.
-        shared = remove_strays(points, grouping, donors, floors, has_strict_floors)
-        model, components, shared_points = embed_cells(np.sort(shared.order))
-        is_mixed = plan.cell_groups >= 0
-        grouping = regroup_metacells(shared, shared_points, points, donors, is_mixed, max_count, floors, workers)
-        del shared_points
-    del points
-    partition, neighbors, shared_count = grouping
-    centroids = compute_centroids(components, partition) * model.projection.scale
-    cell_order = _store_cells(cells, components, partition, store_arrays)
-    store_arrays(
-        component_scales=np.full(components.shape[1], model.projection.scale, np.float32),
-        neighbors=neighbors,
-        feature_backgrounds=model.backgrounds,
-        **model.normalization.get_arrays(),
-    )
-    del components
+        return sample_fit, StoredOrder(runs, len(fit.targets.centroids) + 1)
 
-    secret = hashlib.sha256(msgspec.json.encode(source.feature_names) + hashes.tobytes()).digest()
-    noise = None
-    if floors.min_donor_count > 1:
-        sizes = np.diff(partition.offsets)[:shared_count]
-        groups = plan.cell_groups[partition.order[partition.offsets[:shared_count]]]
-        clusters = cluster_metacells(centroids[:shared_count], sizes, groups, len(plan.outcome.mixed))
-        store_arrays(metacell_clusters=clusters)
-        noise = DonorNoise(site_secret or secret, cells.donor_names, source.feature_names, clusters, cells.row_donors)
-    metacells = Partition(rows[partition.order], partition.offsets).get_metacells(source.cell_count)
-    membership = create_membership(
-        metacells, cell_order, cells.row_donors, floors.min_donor_count, neighbors[:shared_count], noise
-    )._replace(has_strict_floors=has_strict_floors)
-    features = np.union1d(linkable_indices, find_lineage_features(source.feature_names, options.side))
-    means, shifts = _average_features(source, model, features, membership, workers)
-    is_linkable = np.isin(features, linkable_indices)
-    values, deviations = means.values[is_linkable], means.deviations[is_linkable]
-    if has_strict_floors and options.side == "rna" and model.normalization.is_identity:
-        is_shifted, unshifted = _average_shifted_genes(
-            source, model, linkable_indices, cells.row_donors, membership, workers
+    def _write_names(self) -> dict[str, str]:
+        names, write = CellNames(self.source), partial(write_blocks, self.directory)
+        shape = (self.source.cell_count + 1,)
+        checksums = {
+            "cell_name_offsets": write("cell_name_offsets", np.dtype(np.int64), shape, names.iterate_offsets())
+        }
+        return checksums | {
+            "cell_name_bytes": write("cell_name_bytes", np.dtype(np.uint8), (names.byte_count,), names.iterate_bytes())
+        }
+
+    def _write_arrays(self, arrays: Arrays) -> dict[str, str]:
+        return {name: write_array(self.directory, name, array) for name, array in arrays.items()}
+
+    def _write_coordinates(self) -> dict[str, str]:
+        coordinates = self.source.read_coordinates()
+        return {} if coordinates is None else self._write_arrays({"coordinates": coordinates})
+
+    def _write_column(self, order: StoredOrder, name: str, column: Column) -> dict[str, str]:
+        shape = (self.source.cell_count, *column.row_shape)
+        return {name: write_blocks(self.directory, name, column.data_type, shape, order.iterate_blocks(name, column))}
+
+    def write_dataset(self, rules: Rules) -> tuple[Description, bytes]:
+        """Write every array of the dataset; return its description and its secret."""
+        (directory := self.checkpoint_directory / rules.name).mkdir(exist_ok=True)
+        checksums = self._write_names() | self._write_coordinates()
+        (fit, columns), order = self._sort_cells(rules, Checkpoints(directory))
+        offsets = np.delete(compute_offsets(order.sizes), -2)  # The last meta-cell takes the empty cells.
+        writers = [partial(self._write_column, order, *item) for item in columns.items()]
+        writers.append(partial(self._write_arrays, fit.arrays | {"metacell_offsets": offsets}))
+        for written in self.workers.map_items(lambda write: write(), writers, "Writing"):
+            checksums |= written
+        description = replace(
+            fit.description,
+            checksums=checksums,
+            empty_cell_count=fit.description.empty_cell_count + int(order.sizes[-1]),
+            source_hash=compute_source_hash(self.source, self.workers) if rules < Rules.CURRENT else None,
         )
-        values[is_shifted], deviations[is_shifted] = unshifted.values, unshifted.deviations
-    store_arrays(
-        linkable_values=values,
-        linkable_deviations=deviations,
-        metacell_components=(centroids + shifts).astype(np.float32),
-    )
-    counts = {"shared_metacell_count": shared_count, "empty_cell_count": cells.distinct.empty_count}
-    structure = _store_derived_arrays(directory, counts, store_arrays)
-    lineage_input = LineageInput(
-        features, means.values, value_scale, structure, cell_order, metacells, model.backgrounds[features]
-    )
-    lineages, lineage_arrays = call_lineages(source, options, model.normalization, lineage_input, workers)
-    store_arrays(**lineage_arrays)
-    description = Description(
-        side=options.side,
-        value_scale=value_scale,
-        empty_cell_count=cells.distinct.empty_count,
-        min_metacell_size=int(np.diff(partition.offsets)[:shared_count].min()),
-        min_metacell_donors=int(count_donors(partition, donors)[:shared_count].min()) if cells.donor_names else 0,
-        linkable_features=tuple(source.feature_names[index] for index in linkable_indices),
-        checksums=checksums,
-        floors=floors,
-        shared_metacell_count=shared_count,
-        source_hash=cells.source_hash,
-        feature_names=source.feature_names,
-        donor_names=cells.donor_names,
-        lineages=exclude_local_lineages(lineages, plan.outcome.local, options),
-        noise_secret=noise.secret if noise else b"",
-        has_strict_floors=has_strict_floors,
-        lineage_floor=plan.outcome if has_strict_floors and rules == Rules.CURRENT else None,
-    )
-    for earlier_rules in (Rules.RELEASE_0_4, Rules.RELEASE_0_3) if rules < Rules.CURRENT else ():
-        if expected_digest == description.compute_digest(secret):
-            break
-        if checksums.pop("cell_lineage_masks", None):
-            (directory / "cell_lineage_masks.npy").unlink()
-        lineage_input = lineage_input._replace(rules=earlier_rules)
-        lineages, lineage_arrays = call_lineages(source, options, model.normalization, lineage_input, workers)
-        store_arrays(**lineage_arrays)
-        description = msgspec.structs.replace(description, lineages=lineages, checksums=checksums)
-    return description, secret
+        for lineages, arrays in fit.earlier_calls:
+            if self.expected_digest == description.compute_digest(fit.secret):
+                break
+            if checksums.pop("cell_lineage_masks", None):
+                (self.directory / "cell_lineage_masks.npy").unlink()
+            checksums |= self._write_arrays(arrays)
+            description = replace(description, lineages=lineages, checksums=checksums)
+        return description, fit.secret

@@ -2,10 +2,15 @@
 
 from enum import IntEnum
 
+from fedmatch.datasets.options import PrepareOptions
+
 
 class Rules(IntEnum):
     RELEASE_0_3 = 3
     RELEASE_0_4 = 4
     """Adds the strict floors, and the unit of small genes."""
     CURRENT = 5
-    """Adds the mixed, the local and the admixed lineages."""
+    """Adds the mixed, the local and the admixed lineages, the sample, and the approximate search of landmarks."""
+
+    def has_strict_floors(self, options: PrepareOptions) -> bool:
+        return self >= Rules.RELEASE_0_4 and options.min_metacell_donors > 1

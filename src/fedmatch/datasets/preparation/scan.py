@@ -1,58 +1,69 @@
-"""The first pass over a source: validation, hashes and a sample of cells.
+"""The first pass over a source: validation, hashes and the sample.
 
 Later steps take the cells in the order of their hashes, so no result depends on the order or the names of the rows.
 """
 
-import hashlib
-from typing import Any, NamedTuple
+from dataclasses import dataclass
+from functools import cached_property
+from typing import IO
 
-import msgspec
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.preparation.blocks import (
-    Block,
-    compute_offsets,
-    concatenate_blocks,
-    get_block_ranges,
-    read_block,
-)
+from fedmatch.datasets.preparation.blocks import Block, concatenate_blocks, map_blocks
+from fedmatch.datasets.preparation.cells import DistinctCells, find_distinct_cells
+from fedmatch.datasets.preparation.donors import RowDonors
+from fedmatch.datasets.preparation.packing import encode_rows, pack_rows
+from fedmatch.datasets.preparation.sampling import EMPTY_HASH, SampledCells, Sampling
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource, ValueScale
 from fedmatch.errors import InputError
 from fedmatch.numerics.kernels import compile_kernel
 
-_MAX_SAMPLE_CELLS = 150_000
-_MAX_SAMPLE_ENTRIES = 48_000_000
-_ENTRIES_PER_SAMPLE_BLOCK = 2**19
-EMPTY_HASH = 0
+_MAX_MODEL_CELLS = 150_000
+_MAX_MODEL_ENTRIES = 48_000_000
+_ENTRIES_PER_MODEL_BLOCK = 2**19
 
 
-class SourceScan(NamedTuple):
-    source_hash: bytes
-    """The SHA-256 of the feature names, the cell names and the values, in the order of the source."""
-    cell_hashes: Array
-    """uint64[input row]: a hash of the cell's values, which is `EMPTY_HASH` if all are zero."""
-    sample: Block
-    """The non-empty cells with the smallest hashes, in the order of the source."""
-    sample_hashes: Array
+@dataclass(frozen=True)
+class Sample:
+    """Its rows are in the order of the source. Its cells are the distinct non-empty rows, ordered by their hashes."""
 
-    def select_sample(self, hashes: Array) -> list[Block]:
-        """Return the sampled cells among those with the ascending, distinct `hashes`, in that order."""
-        sample_hashes, rows = np.unique(self.sample_hashes, return_index=True)
-        rows = rows[np.isin(sample_hashes, hashes, assume_unique=True)]
-        block_indices = np.cumsum(np.diff(self.sample.offsets)[rows]) // _ENTRIES_PER_SAMPLE_BLOCK
-        return [self.sample.take_rows(part) for part in np.split(rows, np.flatnonzero(np.diff(block_indices)) + 1)]
+    source: SampledCells
+    value_scale: ValueScale
+    donor_names: tuple[str, ...]
+    input_rows: Array
+    """int32[row]: the row in the whole source."""
+    row_hashes: Array
+    """uint64[row]: a hash of the values, which is `EMPTY_HASH` if all are zero."""
+    row_donors: Array
+    model_rows: Block
+    """The non-empty rows with the smallest hashes. The normalisation and the components are fitted on them."""
+    model_hashes: Array
 
+    @cached_property
+    def distinct(self) -> DistinctCells:
+        return find_distinct_cells(self.row_hashes, self.row_donors)
 
-def encode_cell_names(cell_names: Any) -> tuple[Array, Array]:
-    """Return the int64 offsets and the UTF-8 bytes of a pyarrow string array."""
-    offsets = compute_offsets(pc.binary_length(cell_names).to_numpy())
-    names = pa.chunked_array([cell_names]).cast(pa.large_string()).combine_chunks()
-    start = np.frombuffer(names.buffers()[1], np.int64)[names.offset]
-    return offsets, np.frombuffer(names.buffers()[2], np.uint8)[start : start + offsets[-1]]
+    @cached_property
+    def row_cells(self) -> Array:
+        """The cell of each row, or -1."""
+        return self.distinct.get_indices()
+
+    @cached_property
+    def hashes(self) -> Array:
+        return self.row_hashes[self.distinct.rows]
+
+    @cached_property
+    def donors(self) -> Array:
+        return self.row_donors[self.distinct.rows]
+
+    def select_model_cells(self, hashes: Array) -> list[Block]:
+        """Return those of `model_rows` that have the ascending, distinct `hashes`, in that order."""
+        model_hashes, rows = np.unique(self.model_hashes, return_index=True)
+        rows = rows[hashes[np.minimum(np.searchsorted(hashes, model_hashes), len(hashes) - 1)] == model_hashes]
+        block_indices = np.cumsum(np.diff(self.model_rows.offsets)[rows]) // _ENTRIES_PER_MODEL_BLOCK
+        return [self.model_rows.take_rows(part) for part in np.split(rows, np.flatnonzero(np.diff(block_indices)) + 1)]
 
 
 @compile_kernel
@@ -88,41 +99,42 @@ def _check_values(block: Block, first_row: int, source: CellSource, value_scale:
     )
 
 
-def _hash_arrays(*arrays: Array) -> bytes:
-    digest = hashlib.sha256()
-    for array in arrays:
-        digest.update(array.data)
-    return digest.digest()
+def _select_model_rows(block: Block, hashes: Array, rate: float) -> tuple[Block, Array]:
+    rows = np.flatnonzero((hashes != EMPTY_HASH) & (hashes >> 32 < rate * 2**32))
+    return block.take_rows(rows), hashes[rows]
 
 
-def scan_source(source: CellSource, cell_names: Any, value_scale: ValueScale, workers: Workers) -> SourceScan:
-    """Validate, hash and sample `source`. The hash covers the feature names, `cell_names` and the values."""
-    pa.default_memory_pool().release_unused()  # Reading 5 million names leaves over 1 GB of freed pages in the pool.
-    initial_rate = min(1.0, _MAX_SAMPLE_CELLS / source.cell_count)
-    cell_hashes = np.empty(source.cell_count, np.uint64)
+def draw_sample(
+    source: CellSource,
+    value_scale: ValueScale,
+    donors: RowDonors,
+    sampling: Sampling,
+    file: IO[bytes],
+    workers: Workers,
+) -> Sample:
+    """Validate `source`, and copy the rows that `sampling` selects to the temporary `file`."""
+    rate = min(1.0, _MAX_MODEL_CELLS / source.cell_count)
 
-    def subsample_block(block: Block, hashes: Array, rate: float) -> tuple[Block, Array]:
-        is_sampled = (hashes != EMPTY_HASH) & (hashes >> 32 < rate * 2**32)
-        return block.select_rows(is_sampled), hashes[is_sampled]
-
-    def scan_block(rows: slice) -> tuple[bytes, Block, Array]:
-        block = read_block(source, rows)
+    def scan_block(rows: slice, block: Block) -> tuple[Array, Array, bytes, int, tuple[Block, Array]]:
         _check_values(block, rows.start, source, value_scale)
-        cell_hashes[rows] = hash_rows(block)
-        return _hash_arrays(*block), *subsample_block(block, cell_hashes[rows], initial_rate)
+        hashes = hash_rows(block)
+        is_sampled = sampling.select_cells(hashes, donors.indices[rows])
+        packed = pack_rows(block, indices := np.flatnonzero(is_sampled))
+        model_part = _select_model_rows(block, hashes * is_sampled, rate)
+        return indices + rows.start, hashes[indices], encode_rows(packed), len(packed.codes), model_part
 
-    digest = hashlib.sha256(msgspec.json.encode([source.cell_count, source.feature_names]))
-    digest.update(_hash_arrays(*encode_cell_names(cell_names)))
-    sample: list[tuple[Block, Array]] = []
-    rate, entry_count = initial_rate, 0
-    for block_hash, block, hashes in workers.map_items(scan_block, get_block_ranges(source), "Reading"):
-        digest.update(block_hash)
-        sample.append(subsample_block(block, hashes, rate))
-        entry_count += len(sample[-1][0].values)
-        while entry_count > _MAX_SAMPLE_ENTRIES:
+    cells, parts, model_parts, entry_count = SampledCells(source, file), [], [], 0
+    for rows, hashes, data, size, model_part in map_blocks(source, scan_block, workers, "Reading"):
+        cells.append_rows(data, len(rows), size)
+        parts.append((rows.astype(np.int32), hashes))
+        model_parts.append(_select_model_rows(*model_part, rate))  # `rate` may have fallen since the block was read.
+        entry_count += len(model_parts[-1][0].values)
+        while entry_count > _MAX_MODEL_ENTRIES:
             rate *= 0.8
-            for index, item in enumerate(sample):
-                sample[index] = subsample_block(*item, rate)
-            entry_count = sum(len(block.values) for block, _ in sample)
-    blocks, sample_hashes = zip(*sample, strict=True)
-    return SourceScan(digest.digest(), cell_hashes, concatenate_blocks(list(blocks)), np.concatenate(sample_hashes))
+            for index, item in enumerate(model_parts):
+                model_parts[index] = _select_model_rows(*item, rate)
+            entry_count = sum(len(block.values) for block, _ in model_parts)
+    rows, hashes = map(np.concatenate, zip(*parts, strict=True))
+    blocks, model_hashes = zip(*model_parts, strict=True)
+    model_cells = concatenate_blocks(list(blocks)), np.concatenate(model_hashes)
+    return Sample(cells, value_scale, donors.names, rows, hashes, donors.indices[rows], *model_cells)

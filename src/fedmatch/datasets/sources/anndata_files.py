@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -48,6 +48,7 @@ _MARKER_COLUMN = re.compile(
 )
 _MIN_GENE_SHARE = 0.75
 """The share of gene symbols from which a column lists genes. Many markers are named like their gene too."""
+_ROWS_PER_READ = 2**20
 _COORDINATE_KEYS = ("spatial", "X_spatial")
 _SHAPE_KEYS = ("region_key", "instance_key")
 _SIDE_KEYS = {
@@ -79,11 +80,22 @@ def _decode_array(values: Array) -> Any:
     return np.array(list(map(_decode_text, values)), object) if values.dtype.kind in "SO" else values
 
 
-def _convert_to_categorical(values: Any) -> pd.Categorical:
+def _convert_to_text(values: Any) -> pa.Array:
+    names = pa.array(values, from_pandas=True).cast(pa.string())
+    return names.combine_chunks() if isinstance(names, pa.ChunkedArray) else names
+
+
+def _is_numeric(values: Any) -> bool:
+    return isinstance(values, np.ndarray) and values.dtype.kind in "iuf"
+
+
+def _normalize_numbers(values: Array) -> Array:
     """pandas has no index of float16 values or of values in a foreign byte order."""
-    if isinstance(values, np.ndarray) and values.dtype.kind in "iuf":
-        values = values.astype(np.float32 if values.dtype.char == "e" else values.dtype.newbyteorder("="), copy=False)
-    return pd.Categorical(values)
+    return values.astype(np.float32 if values.dtype.char == "e" else values.dtype.newbyteorder("="), copy=False)
+
+
+def _convert_to_categorical(values: Any) -> pd.Categorical:
+    return pd.Categorical(_normalize_numbers(values) if _is_numeric(values) else values)
 
 
 class Frame:
@@ -124,6 +136,16 @@ class Frame:
     def read_index(self, max_count: int | None) -> Any:
         return self._read_element(self._open_group()[self._index_name], max_count)
 
+    def iterate_index(self) -> Iterator[pa.Array]:
+        """Yield the index as text, in blocks unless it is categorical or has missing values."""
+        index, array = self._open_group()[self._index_name], self.open_index()
+        if _is_group(index) and ("mask" not in index or index["mask"][:].any()):
+            yield _convert_to_text(self.read_index(None))
+            return
+        for start in range(0, array.shape[0], _ROWS_PER_READ):
+            values = array[start : start + _ROWS_PER_READ]  # Arrow decodes the bytes of h5py faster than `asstr`.
+            yield _convert_to_text(values.astype(object) if values.dtype.kind in "SUT" else values)
+
     def read_column(self, name: str | None = None) -> Any:
         """Return the column `name`, or the index."""
         element = self._open_group()[name or self._index_name]
@@ -158,6 +180,9 @@ class _LoadedFrame(Frame):
 
     def read_index(self, max_count: int | None) -> Any:
         return self._frame.index.values[:max_count]
+
+    def iterate_index(self) -> Iterator[pa.Array]:
+        yield _convert_to_text(self.read_index(None))
 
     def read_column(self, name: str | None = None) -> Any:
         return (self._frame.index if name is None else self._frame[name]).values
@@ -462,8 +487,10 @@ class AnnDataFile(MatrixFile):
         return self.read_row_labels(None)
 
     def read_row_labels(self, max_count: int | None) -> pa.Array:
-        names = pa.array(self._obs.read_index(max_count), from_pandas=True).cast(pa.string())
-        return names.combine_chunks() if isinstance(names, pa.ChunkedArray) else names
+        return _convert_to_text(self._obs.read_index(max_count))
+
+    def iterate_cell_names(self) -> Iterator[pa.Array]:
+        return self._obs.iterate_index()
 
     def _find_shared_rows(self, shared_obs: Frame) -> Array:
         """Return the row of each cell in the global obs of a MuData file, or -1."""
@@ -490,6 +517,12 @@ class AnnDataFile(MatrixFile):
         values = self._read_checked_column(self._shared_obs, name)
         return _convert_to_categorical(values).take(self._find_shared_rows(self._shared_obs), allow_fill=True)
 
+    def read_numeric_annotation(self, name: str) -> Array | None:
+        if name not in self._obs.names or self._obs.is_text(name):
+            return None
+        values = self._read_checked_column(self._obs, name)
+        return _normalize_numbers(values) if _is_numeric(values) and values.ndim == 1 else None
+
     def _read_frame_coordinates(self, frame: Frame) -> Array | None:
         axes = [[frame.names[index] for index in axis] for axis in find_coordinate_columns(frame.names)]
         columns = [[np.asarray(self._read_checked_column(frame, name)) for name in axis] for axis in axes]
@@ -514,7 +547,8 @@ class AnnDataFile(MatrixFile):
                 else densify(read_elem(self._group[key]))
             )
             try:
-                return values[:, [0, 1]].astype(np.float64).reshape(self._obs.count_rows(), 2)
+                data_type = np.float32 if values.dtype == np.float32 else np.float64
+                return values[:, :2].astype(data_type, copy=False).reshape(self._obs.count_rows(), 2)
             except (IndexError, ValueError) as error:
                 raise InputError(f"{key} does not hold the numbers x and y for each cell") from error
         coordinates = self._read_frame_coordinates(self._obs)

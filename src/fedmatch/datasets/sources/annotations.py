@@ -9,11 +9,13 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from fedmatch.arrays import Array
 from fedmatch.datasets.sources.base import Exclusion
 from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.delimited import MISSING_VALUES
 from fedmatch.errors import InputError
 
+_CODES_PER_COUNT = 2**20
 _INTEGER = re.compile(r"-?\d+")
 _FLOAT = re.compile(r"-?\d+(\.\d+|(\.\d+)?e[-+]\d\d?)")
 _BOOLEANS = {"true": "True", "false": "False"}
@@ -34,12 +36,30 @@ def encode_text(values: pa.Array) -> pd.Categorical:
 
 
 def decode_column(column: pd.Categorical) -> pa.Array:
-    """Return each cell's value. Numbers and booleans keep their type, and anything else becomes text."""
+    """Return a dictionary array. Numbers and booleans keep their type, and anything else becomes text."""
     if (categories := column.categories.to_numpy()).dtype.kind in "iufb":
         values = pa.array(categories)
     else:
         values = pa.array(list(map(str, categories)), pa.string())
-    return values.take(pa.array(column.codes, mask=column.codes < 0))
+    return pa.DictionaryArray.from_arrays(pa.array(column.codes, mask=column.codes < 0), values)
+
+
+def count_codes(codes: Array, value_count: int) -> Array:
+    """Return the number of each code except -1. `np.bincount` alone would copy all `codes` to int64."""
+    counts = np.zeros(value_count + 1, np.int64)
+    for start in range(0, len(codes), _CODES_PER_COUNT):
+        counts += np.bincount(codes[start : start + _CODES_PER_COUNT].astype(np.intp) + 1, minlength=len(counts))
+    return counts[1:]
+
+
+def drop_unused_categories(column: pd.Categorical) -> pd.Categorical:
+    """Like `column.remove_unused_categories()`, which sorts all codes."""
+    return column.set_categories(column.categories[count_codes(column.codes, len(column.categories)) > 0])
+
+
+def mask_missing_numbers(values: Array) -> pa.Array:
+    """Like `mask_missing_values`, for each cell's number."""
+    return pa.array(values, mask=(values != values) | (values == np.float64(-(2**31))))
 
 
 def mask_missing_texts(values: pa.Array) -> pa.Array:
@@ -87,7 +107,7 @@ def may_respell(files: Sequence[pa.Array]) -> bool:
 
 def concatenate_annotations(parts: Sequence[pd.Categorical], *, unifies_spellings: bool = True) -> pd.Categorical:
     """Return one column of several files as sorted text."""
-    parts = [part.remove_unused_categories() for part in parts]
+    parts = list(map(drop_unused_categories, parts))
     originals = [list(part.categories.astype(str)) for part in parts]
     spellings = _unify_spellings(originals) if unifies_spellings else originals
     categories = pd.Index(sorted(set().union(*spellings)), dtype=object)

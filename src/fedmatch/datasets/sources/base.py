@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack
 from typing import TYPE_CHECKING, Literal, Self
 
@@ -124,7 +124,7 @@ class CellSource(ABC):
     has_log_metadata = False
     """Whether every file records that a logarithm was applied to the matrix."""
     has_positional_names = False
-    """Whether some cell names depend on their rows' positions. It is known once `read_cell_names` has been called."""
+    """Whether some cell names depend on their rows' positions. It is known once the names have been read."""
 
     def __init__(self) -> None:
         self.resources = ExitStack()
@@ -151,6 +151,10 @@ class CellSource(ABC):
     def read_cell_names(self) -> pa.Array:
         """Return one string per cell."""
 
+    def iterate_cell_names(self) -> Iterator[pa.Array]:
+        """Yield the consecutive names. A large source yields them in blocks."""
+        yield self.read_cell_names()
+
     @abstractmethod
     def read_column(self, name: str) -> pd.Categorical:
         """Return the per-cell annotation `name`."""
@@ -159,7 +163,7 @@ class CellSource(ABC):
         """Announce that all these annotations will be read, so that a file of rows is not parsed once for each."""
 
     def read_column_values(self, name: str) -> pa.Array:
-        """Like `read_column`, without categories, which are slow to build for a measurement."""
+        """Like `read_column`, as a dictionary array or, since that is slow to build for a measurement, a plain one."""
         from fedmatch.datasets.sources.annotations import decode_column
 
         return decode_column(self.read_column(name))

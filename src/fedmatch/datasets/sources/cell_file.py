@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -137,12 +137,21 @@ class CellFile(ABC):
     def read_cell_names(self) -> pa.Array | None:
         return None
 
+    def iterate_cell_names(self) -> Iterator[pa.Array]:
+        """Yield the consecutive names, if the file has any."""
+        if (names := self.read_cell_names()) is not None:
+            yield names
+
     def get_row_numbers(self, row_count: int) -> Array:
         """Return the position of each of the `row_count` cells among the file's rows."""
         return np.arange(row_count)
 
     def read_annotation(self, name: str) -> pd.Categorical:
         raise KeyError(name)
+
+    def read_numeric_annotation(self, name: str) -> Array | None:
+        """Return the annotation `name` if it is stored as plain numbers."""
+        return None
 
     def read_coordinates(self) -> Array | None:
         return None

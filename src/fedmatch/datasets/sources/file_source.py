@@ -5,7 +5,7 @@ import tempfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
-from functools import partial
+from functools import cached_property, partial
 from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -14,15 +14,16 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.compute as pc
-from anndata.utils import make_index_unique
 from scipy.sparse import csr_array
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.annotations import (
     concatenate_annotations,
+    drop_unused_categories,
     encode_text,
     find_categories,
     find_excluded_codes,
+    mask_missing_numbers,
     mask_missing_texts,
     mask_missing_values,
     may_respell,
@@ -45,6 +46,7 @@ from fedmatch.datasets.sources.cell_file import (
     number_duplicates,
 )
 from fedmatch.datasets.sources.cell_metadata import CellMetadata
+from fedmatch.datasets.sources.cell_names import has_duplicates, make_names_unique
 from fedmatch.datasets.sources.cell_tables import CellTable
 from fedmatch.datasets.sources.checks import (
     check_background_rows,
@@ -73,7 +75,14 @@ from fedmatch.datasets.sources.headers import (
     resolve_unknown_roles,
 )
 from fedmatch.datasets.sources.markers import Assignment
-from fedmatch.datasets.sources.matrices import Matrix, RowSubset, StackedMatrix, TemporaryArrays, read_blocks
+from fedmatch.datasets.sources.matrices import (
+    Matrix,
+    RowSubset,
+    StackedMatrix,
+    TemporaryArrays,
+    TemporaryText,
+    read_blocks,
+)
 from fedmatch.datasets.sources.panel import ColumnReport, PanelRequiredError
 from fedmatch.datasets.sources.row_numbers import are_row_numbers
 from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
@@ -111,10 +120,6 @@ def _report_errors(path: Path) -> Iterator[None]:
         raise convert_read_error(error, f"cannot read {path}: {error}") from error
 
 
-def _has_duplicates(names: pa.Array) -> bool:
-    return bool(pc.count_distinct(names).as_py() < len(names))
-
-
 class Part(NamedTuple):
     """One file, with the index in its header of each of its columns."""
 
@@ -147,7 +152,7 @@ class FileSource(CellSource):
         self._warnings: list[str] = []
         self._metadata: CellMetadata | None = None
         try:
-            arrays = TemporaryArrays(self.resources.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
+            self._arrays = arrays = TemporaryArrays(self.resources.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
             pool = self.resources.enter_context(closing(Hdf5Pool()))
             context = ReadContext(side, options, pool, arrays, {}, value_scale)
             self._open_files(open_file, context)
@@ -398,7 +403,7 @@ class FileSource(CellSource):
     def _check_object_types(self, column_names: Iterable[str]) -> None:
         with _report_errors(self.path):
             for name in column_names:
-                check_object_types(name, self.read_column(name).remove_unused_categories().categories)
+                check_object_types(name, drop_unused_categories(self.read_column(name)).categories)
 
     def _read_groupings(self) -> Iterator[Grouping]:
         if len(rows := self.get_file_rows()) > 1:
@@ -448,7 +453,7 @@ class FileSource(CellSource):
             if (
                 index != id_index
                 and (column.content == "index" or column.name in part.header.field_columns)
-                and _has_duplicates(names)
+                and has_duplicates(names)
             ):
                 values = part.file.read_text(index).fill_null("")
                 if pc.count_distinct(values).as_py() > 1:
@@ -457,22 +462,28 @@ class FileSource(CellSource):
                     self._details[f"cell id prefix {len(prefixes)}"] = repr(column.name)
         return names
 
-    def _read_part_names(self, part: Part, row_count: int) -> pa.Array:
-        id_index = next(iter(part.find_columns("id")), None)
-        names = part.file.read_cell_names() if id_index is None else self._read_ids(part, id_index)
-        if names is None:
+    def _iterate_part_names(self, part: Part, row_count: int) -> Iterator[pa.Array]:
+        id_index, start, are_positional = next(iter(part.find_columns("id")), None), 0, True
+        for names in part.file.iterate_cell_names() if id_index is None else [self._read_ids(part, id_index)]:
+            are_positional = are_positional and are_row_numbers(names, np.arange(start, start + len(names)))
+            start += len(names)
+            yield names
+        if start == 0:
             part.file.details["cell ids"] = "row numbers"
-            names = pa.array(part.file.get_row_numbers(row_count)).cast(pa.string())
-            self.has_positional_names = True
-        elif are_row_numbers(names):
-            self.has_positional_names = True
-        return pc.binary_join_element_wise(part.sample.name, names, "_") if len(self._parts) > 1 else names
+            yield pa.array(part.file.get_row_numbers(row_count)).cast(pa.string())
+        self.has_positional_names |= are_positional
 
-    def read_cell_names(self) -> pa.Array:
-        """Return unique names; repeated ones get the suffixes that `AnnData.obs_names_make_unique` gives."""
-        parts = self._read_parts(self._read_part_names)
-        names = parts[0] if len(parts) == 1 else pa.concat_arrays(parts)
-        if _has_duplicates(names):
+    @cached_property
+    def _names(self) -> TemporaryText:
+        names = TemporaryText(self._arrays)
+
+        def store_names(part: Part, row_count: int) -> None:
+            for block in self._iterate_part_names(part, row_count):
+                is_prefixed = len(self._parts) > 1
+                names.append_values(pc.binary_join_element_wise(part.sample.name, block, "_") if is_prefixed else block)
+
+        self._read_parts(store_names)
+        if (unique_names := make_names_unique(names, self._arrays)) is not names:
             if self._stored is None:
                 text_names = {
                     item.name for header in self._headers for item in header.columns if item.content == "text"
@@ -483,8 +494,20 @@ class FileSource(CellSource):
                         self._check_object_types([name])
             self._details["duplicate cell names"] = "made unique with the suffixes -1, -2, ..."
             self.has_positional_names = True
-            names = pa.array(make_index_unique(pd.Index(names.to_pandas())), pa.string())
-        return names if self._rows is None else names.take(self._rows)
+        return unique_names
+
+    def iterate_cell_names(self) -> Iterator[pa.Array]:
+        """Yield unique names; repeated ones get the suffixes that `AnnData.obs_names_make_unique` gives."""
+        start = 0
+        for names in self._names.iterate_values():
+            if self._rows is None:
+                yield names
+            else:
+                yield names.take(self._rows[slice(*np.searchsorted(self._rows, [start, start + len(names)]))] - start)
+            start += len(names)
+
+    def read_cell_names(self) -> pa.Array:
+        return pa.chunked_array(list(self.iterate_cell_names()), pa.string()).combine_chunks()
 
     def _find_text_column(self, part: Part, name: str) -> int | None:
         """Return the index of the column of `part` whose text is the annotation `name`, if nothing overrides it."""
@@ -503,10 +526,23 @@ class FileSource(CellSource):
     def _mask_texts(self, values: pa.Array) -> pa.Array:
         return mask_missing_texts(values)
 
+    def _mask_numbers(self, values: Array) -> pa.Array:
+        return mask_missing_numbers(values)
+
+    def _read_numeric_annotation(self, name: str) -> Array | None:
+        """The annotations of several files are compared as text."""
+        part, *others = self._parts
+        if others or name in part.sample.annotations or (self._metadata and name in self._metadata.columns):
+            return None
+        with _report_errors(part.file.path):
+            return part.file.read_numeric_annotation(name)
+
     def read_column_values(self, name: str) -> pa.Array:
         def read_part(part: Part, _: int) -> pa.Array:
             return self._mask_texts(part.file.read_text(indices[part.file.path]).cast(pa.string()))
 
+        if (numbers := self._read_numeric_annotation(name)) is not None:
+            return self._mask_numbers(numbers if self._rows is None else numbers[self._rows])
         candidates = ((part.file.path, self._find_text_column(part, name)) for part in self._parts)
         indices = {path: index for path, index in candidates if index is not None}
         if name not in self.column_names or len(indices) < len(self._parts):
@@ -540,7 +576,7 @@ class FileSource(CellSource):
 
     def read_column(self, name: str) -> pd.Categorical:
         column = self._join_column_parts(self._read_column_parts(name))
-        return column if self._rows is None else column[self._rows].remove_unused_categories()
+        return column if self._rows is None else drop_unused_categories(column[self._rows])
 
     def read_coordinates(self) -> Array | None:
         def read_part(part: Part, row_count: int) -> tuple[Array | None, int]:
@@ -556,5 +592,7 @@ class FileSource(CellSource):
         if all(values is None for values, _ in parts):
             return None
         blocks = [np.full((row_count, 2), np.nan) if values is None else values for values, row_count in parts]
-        coordinates = np.concatenate(blocks, dtype=np.float32)
+        coordinates = (
+            blocks[0].astype(np.float32, copy=False) if len(blocks) == 1 else np.concatenate(blocks, dtype=np.float32)
+        )
         return coordinates if self._rows is None else coordinates[self._rows]

@@ -80,7 +80,7 @@ class CsrMatrix:
         return csr_array(arrays, shape=(len(offsets) - 1, self.column_count))
 
 
-class _StoredArray(NamedTuple):
+class StoredArray(NamedTuple):
     position: int
     dtype: np.dtype
 
@@ -94,13 +94,13 @@ class TemporaryArrays:
     def get_end_position(self) -> int:
         return self._file.tell()
 
-    def append(self, array: Array) -> _StoredArray:
+    def append(self, array: Array) -> StoredArray:
         position = self._file.tell()
         self._file.write(np.ascontiguousarray(array).data)
         self._file.flush()
-        return _StoredArray(position, array.dtype)
+        return StoredArray(position, array.dtype)
 
-    def read(self, stored: _StoredArray, start: int, stop: int) -> Array:
+    def read(self, stored: StoredArray, start: int, stop: int) -> Array:
         array = np.empty(stop - start, stored.dtype)
         position = stored.position + int(start) * array.itemsize
         if os.preadv(self._file.fileno(), [array.data], position) != array.nbytes:
@@ -115,18 +115,23 @@ class TemporaryText:
         self._arrays, self._schema = arrays, pa.schema({"text": pa.string()})
         self._ranges = compact_array("q")
         """The position and the length of each part."""
+        self._value_count = 0
+
+    def __len__(self) -> int:
+        return self._value_count
 
     def append_values(self, values: pa.Array) -> None:
         data = np.frombuffer(pa.record_batch([values], self._schema).serialize(), np.uint8)
         self._ranges.extend((self._arrays.append(data).position, len(data)))
+        self._value_count += len(values)
+
+    def iterate_values(self) -> Iterator[pa.Array]:
+        for position, length in zip(self._ranges[::2], self._ranges[1::2], strict=True):
+            data = self._arrays.read(StoredArray(position, np.dtype(np.uint8)), 0, length)
+            yield pa.ipc.read_record_batch(pa.py_buffer(data), self._schema)["text"]
 
     def read_values(self) -> pa.Array:
-        ranges = zip(self._ranges[::2], self._ranges[1::2], strict=True)
-        parts = (
-            self._arrays.read(_StoredArray(position, np.dtype(np.uint8)), 0, length) for position, length in ranges
-        )
-        batches = [pa.ipc.read_record_batch(pa.py_buffer(part), self._schema) for part in parts]
-        return pa.Table.from_batches(batches, self._schema)["text"].combine_chunks()
+        return pa.chunked_array(list(self.iterate_values()), pa.string()).combine_chunks()
 
 
 class TemporaryDenseMatrix:
@@ -134,7 +139,7 @@ class TemporaryDenseMatrix:
 
     def __init__(self, blocks: Iterable[Array], column_count: int, arrays: TemporaryArrays) -> None:
         self._arrays, self._column_count = arrays, column_count
-        self._values = _StoredArray(arrays.get_end_position(), np.dtype(np.float32))
+        self._values = StoredArray(arrays.get_end_position(), np.dtype(np.float32))
         self.row_count = 0
         for block in blocks:
             self._arrays.append(block.astype(np.float32, copy=False).ravel())
@@ -147,9 +152,9 @@ class TemporaryDenseMatrix:
 
 class _Segment(NamedTuple):
     rows: range
-    offsets: _StoredArray
-    indices: _StoredArray
-    values: _StoredArray
+    offsets: StoredArray
+    indices: StoredArray
+    values: StoredArray
 
 
 class TemporarySparseMatrix:
@@ -257,3 +262,14 @@ def sample_blocks(matrix: Matrix, block_size: int) -> Iterator[Array | csr_array
 
 def densify(block: Array | csr_array) -> Array:
     return block if isinstance(block, np.ndarray) else block.toarray()
+
+
+def collect_rows(blocks: Iterable[Array], shape: tuple[int, ...], dtype: type[np.generic]) -> Array:
+    """Concatenate `blocks` to an array of `shape`, without holding all of them."""
+    array, start = np.empty(shape, dtype), 0
+    for block in blocks:
+        array[start : start + len(block)] = block
+        start += len(block)
+    if start != len(array):
+        raise ValueError(f"there are {start:,} rows, expected {len(array):,}")
+    return array

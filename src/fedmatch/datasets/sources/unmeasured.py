@@ -8,6 +8,7 @@ import numpy as np
 import pandas as pd
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.sources.annotations import count_codes
 from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.datasets.sources.matrices import Matrix, densify, read_blocks, sample_blocks
 from fedmatch.datasets.sources.vocabulary import is_acquisition_name, split_words
@@ -151,22 +152,39 @@ def is_batch_name(name: str) -> bool:
     return is_acquisition_name(name) or _BATCH_NAME.fullmatch(" ".join(split_words(name))) is not None
 
 
+def _count_detections(
+    blocks: Sequence[Array], marker_count: int, values: pd.Categorical, is_nonempty: Array
+) -> tuple[Array, Array, Array]:
+    """Return the id, the non-empty cells and the detections of each group, from the packed bits of `blocks`.
+
+    The id is the code in `values` plus 1, or -1 for the union of the small groups.
+    """
+    sizes = count_codes(values.codes[is_nonempty], len(values.categories))
+    sizes = np.append(np.count_nonzero(is_nonempty) - sizes.sum(), sizes)
+    ids, groups = np.unique(np.where(sizes < MIN_FILE_SIZE, -1, np.arange(len(sizes))), return_inverse=True)
+    counts, start = np.zeros((len(ids), marker_count), np.int64), 0
+    for bits in blocks:
+        block_groups = groups[values.codes[start : start + len(bits)].astype(np.intp) + 1]
+        order, start = np.argsort(block_groups.astype(np.min_scalar_type(len(ids))), kind="stable"), start + len(bits)
+        present, firsts = np.unique(block_groups[order], return_index=True)
+        is_detected = np.unpackbits(bits.take(order, axis=0), axis=1, count=marker_count)
+        counts[present] += [part.sum(axis=0, dtype=np.int32) for part in np.split(is_detected, firsts[1:])]
+    cell_counts = np.bincount(groups, sizes).astype(np.int64)
+    return ids[cell_counts > 0], cell_counts[cell_counts > 0], counts[cell_counts > 0]
+
+
 def _compare_groups(matrix: Matrix, marker_count: int, groupings: Iterable[Grouping]) -> Iterator[Absence]:
     """`groupings` are not read if no group can lack a marker."""
-    blocks = (densify(block) != 0 for block in read_blocks(matrix, marker_count))
-    parts = [(np.packbits(is_detected, axis=1), is_detected.sum(axis=1)) for is_detected in blocks]
-    bits, detected_counts = map(np.concatenate, zip(*parts, strict=True))
-    if np.count_nonzero((detected_counts > 0) & (detected_counts < marker_count)) < MIN_FILE_SIZE:
+    blocks, incomplete_count = [], 0
+    for block in read_blocks(matrix, marker_count):
+        detected_counts = np.count_nonzero(is_detected := densify(block) != 0, axis=1)
+        incomplete_count += int(np.count_nonzero((detected_counts > 0) & (detected_counts < marker_count)))
+        blocks.append(np.packbits(is_detected, axis=1))
+    if incomplete_count < MIN_FILE_SIZE:
         return
-    bits = bits[detected_counts > 0]
+    is_nonempty = np.concatenate([bits.any(axis=1) for bits in blocks])
     for name, values, min_cell_count in groupings:
-        groups = values.codes[detected_counts > 0].astype(np.int32) + 1  # A missing value has the code -1.
-        groups[np.bincount(groups)[groups] < MIN_FILE_SIZE] = -1
-        ids, cell_counts = np.unique(groups, return_counts=True)
-        group_bits = np.split(bits[np.argsort(groups)], np.cumsum(cell_counts)[:-1])
-        counts = np.array(
-            [np.unpackbits(part, axis=1, count=marker_count).sum(axis=0, dtype=int) for part in group_bits]
-        )
+        ids, cell_counts, counts = _count_detections(blocks, marker_count, values, is_nonempty)
         # A panel usually covers several groups, such as donors, which are compared as one.
         for is_member in np.unique((counts.T == 0) & (ids >= 0), axis=0):
             if markers := _find_absent_markers(cell_counts, counts, is_member, min_cell_count, _ANNOTATION_EVIDENCE):

@@ -1,21 +1,20 @@
 """Reads the partitions of a manifest as one source, in the order of the imports' input rows."""
 
-import threading
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future
-from functools import cached_property
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.compute as pc
-from scipy.sparse import csr_array, vstack
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.preparation.blocks import Block, PackedSource
+from fedmatch.datasets.preparation.packing import unpack_rows
 from fedmatch.datasets.sources.annotations import concatenate_annotations
-from fedmatch.datasets.sources.base import CellSource
+from fedmatch.datasets.sources.matrices import collect_rows
 from fedmatch.datasets.store.columns import MAX_VALUE_COUNT, collect_column
 from fedmatch.datasets.store.files import FileReader
 from fedmatch.datasets.store.manifest import Batch, Manifest
@@ -28,22 +27,20 @@ from fedmatch.datasets.store.segments import (
     decode_array,
     decode_values,
     get_column_field,
-    stack_values,
 )
 from fedmatch.errors import InputError
 
-_MAX_READ_AHEAD_COUNT = 2
-"""The blocks that threads decode while they would otherwise wait for another thread's block."""
 
-
-def _read_cells(file: FileReader, field: str, start: int, stop: int) -> Iterator[pa.Array]:
+def _read_cells(file: FileReader, field: str, start: int, stop: int) -> Iterator[Any]:
+    """Yield the cells `start` to `stop` of a partition, as Arrow arrays or, for the values, as `PackedRows`."""
     while start < stop:
         cell_start, data = file.read_segment(field, start)
-        values = (decode_values if field == VALUES_FIELD else decode_array)(data)[
-            start - cell_start : stop - cell_start
-        ]
-        start += len(values)
-        yield values
+        if field == VALUES_FIELD:
+            yield (rows := decode_values(data).slice_rows(start - cell_start, stop - cell_start))
+            start += len(rows.lengths)
+        else:
+            yield (values := decode_array(data)[start - cell_start : stop - cell_start])
+            start += len(values)
 
 
 class _BatchReader:
@@ -67,13 +64,11 @@ class _BatchReader:
         bounds = np.cumsum([0, *row_counts], dtype=np.int32)
         return np.diff(sum((np.searchsorted(rows, bounds) for rows in self._rows), np.zeros(len(bounds), np.int64)))
 
-    def read_block(
-        self, files: Sequence[FileReader], field: str, start: int, stop: int
-    ) -> tuple[list[pa.Array], Array]:
+    def read_block(self, files: Sequence[FileReader], field: str, start: int, stop: int) -> tuple[list[Any], Array]:
         """Return the cells of the input rows `start` to `stop` by partition, and the indices that order them."""
-        parts, part_rows, bounds = list[pa.Array](), [], np.array([start, stop], np.int32)
+        parts, part_rows, bounds = list[Any](), [], np.array([start, stop], np.int32)
         for file, rows in zip(files, self._rows, strict=True):
-            first, last = np.searchsorted(rows, bounds).tolist()
+            first, last = rows.searchsorted(bounds).tolist()
             parts += _read_cells(file, field, first, last)
             part_rows.append(rows[first:last])
         return parts, np.argsort(np.concatenate(part_rows), kind="stable")
@@ -100,52 +95,24 @@ class _BatchReader:
         segments = self._iterate_segments(get_column_field(name))
         return collect_column(name, segments, sum(self.batch.block_row_counts), max_value_count)
 
-    def read_coordinates(self) -> Array:
-        coordinates = np.full((self.cell_count, 2), np.nan, np.float32)
-        for axis, field in enumerate(COORDINATE_FIELDS if self.batch.has_coordinates else ()):
-            coordinates[:, axis] = pa.chunked_array(list(self.iterate_field(self.values_files, field))).to_numpy()
-        return coordinates
+    def iterate_coordinates(self) -> Iterator[Array]:
+        if not self.batch.has_coordinates:
+            yield np.full((self.cell_count, 2), np.nan, np.float32)
+            return
+        yield from map(
+            np.column_stack,
+            zip(*(self.iterate_field(self.values_files, axis) for axis in COORDINATE_FIELDS), strict=True),
+        )
 
-    def get_partition_indices(self) -> Array:
-        indices = np.full(sum(self.batch.block_row_counts), -1, np.int32)
-        for index, rows in enumerate(self._rows):
-            indices[rows] = index
-        return indices[indices >= 0]
-
-
-class _BlockCache:
-    """Shares decoded blocks between threads that read ascending rows. It keeps only those near the last one used."""
-
-    def __init__(self, decode_block: Callable[[int], csr_array], block_count: int) -> None:
-        self._decode_block, self._block_count = decode_block, block_count
-        self._lock = threading.Lock()
-        self._futures: dict[int, Future[csr_array]] = {}
-
-    def _request_block(self, index: int) -> Future[csr_array]:
-        """Decode the block on this thread, unless another one has started to."""
-        with self._lock:
-            future = self._futures.setdefault(index, new_future := Future[csr_array]())
-        if future is new_future:
-            try:
-                future.set_result(self._decode_block(index))
-            except BaseException as error:
-                with self._lock:
-                    self._futures.pop(index, None)
-                future.set_exception(error)
-        return future
-
-    def get_block(self, index: int) -> csr_array:
-        window = range(index - 1, index + 2 + _MAX_READ_AHEAD_COUNT)
-        with self._lock:
-            self._futures = {key: future for key, future in self._futures.items() if key in window}
-        future = self._request_block(index)
-        for next_index in range(index + 1, min(index + 1 + _MAX_READ_AHEAD_COUNT, self._block_count)):
-            if not future.done():
-                self._request_block(next_index)
-        return future.result()
+    def expand_partitions(self, values: Array) -> Array:
+        """Return for each cell the element of the non-negative `values` that belongs to its partition."""
+        expanded = np.full(sum(self.batch.block_row_counts), -1, values.dtype)
+        for value, rows in zip(values, self._rows, strict=True):
+            expanded[rows] = value
+        return expanded if len(expanded) == self.cell_count else expanded[expanded >= 0]
 
 
-class StoredCells(CellSource):
+class StoredCells(PackedSource):
     """The cells of `manifest`, from the first intact copy in `directories`. The donor column has the persons' keys.
 
     Any read raises `DamagedPartitionError` if it finds no intact copy.
@@ -170,40 +137,20 @@ class StoredCells(CellSource):
                 if count:
                     self._blocks.append((reader, *rows))
                     cell_counts.append(count)
-        self._block_offsets = np.cumsum(cell_counts)
-        self.resources.callback(lambda: vars(self).pop("_cache", None))
+        self._group_offsets: list[int] = np.cumsum(cell_counts).tolist()
 
-    @cached_property
-    def _cache(self) -> _BlockCache:
-        return _BlockCache(self._decode_block, len(self._blocks))
+    @property
+    def group_offsets(self) -> Sequence[int]:
+        return self._group_offsets
 
-    def _decode_block(self, index: int) -> csr_array:
+    def read_group(self, index: int) -> Block:
         reader, start, stop = self._blocks[index]
         parts, order = reader.read_block(reader.values_files, VALUES_FIELD, start, stop)
-        matrix = stack_values(parts, len(self.feature_names))
-        return matrix[order] if (np.diff(order) < 0).any() else matrix
-
-    def read_rows(self, start: int, stop: int) -> csr_array:
-        parts, stop = [], min(stop, self.cell_count)
-        while start < stop:
-            index = int(np.searchsorted(self._block_offsets, start, side="right")) - 1
-            block, offset = self._cache.get_block(index), self._block_offsets[index]
-            offsets = block.indptr[start - offset : stop - offset + 1]
-            entries, shape = slice(offsets[0], offsets[-1]), (len(offsets) - 1, block.shape[1])
-            parts.append(
-                csr_array((block.data[entries], block.indices[entries], offsets - offsets[0]), shape, copy=True)
-            )
-            start += shape[0]
-        matrix = (
-            parts[0]
-            if len(parts) == 1
-            else vstack(parts or [csr_array((0, len(self.feature_names)))], "csr", np.float32)
-        )
-        matrix.has_canonical_format = True
-        return matrix
+        rows = np.empty_like(order)
+        rows[order] = np.arange(len(order))
+        return unpack_rows(parts, rows)
 
     def iterate_cell_names(self) -> Iterator[pa.Array]:
-        """Yield the names in blocks of bounded size."""
         for reader in self._batches:
             yield from reader.iterate_names()
 
@@ -212,11 +159,12 @@ class StoredCells(CellSource):
 
     def get_partition_indices(self) -> Array:
         """Return each cell's int32 index into `manifest.partitions`."""
-        parts, first_index = [np.zeros(0, np.int32)], 0
-        for reader in self._batches:
-            parts.append(reader.get_partition_indices() + first_index)
-            first_index += len(reader.batch.partitions)
-        return np.concatenate(parts)
+        return self._expand_partitions(np.arange(len(self.manifest.partitions), dtype=np.int32))
+
+    def _expand_partitions(self, values: Array) -> Array:
+        """Return for each cell the element of `values` that belongs to its partition."""
+        batch_values = np.split(values, np.cumsum([len(batch.partitions) for batch in self.manifest.batches]))
+        return np.concatenate([values[:0], *map(_BatchReader.expand_partitions, self._batches, batch_values)])
 
     def read_column(self, name: str, max_value_count: int = MAX_VALUE_COUNT) -> pd.Categorical:
         """Raise `TooManyValuesError` if a batch has more than `max_value_count` distinct values."""
@@ -228,14 +176,15 @@ class StoredCells(CellSource):
             raise InputError(f"the dataset has no annotation column {name!r}; available columns: {available}")
         if name == self.manifest.donor_column:
             keys = pd.Categorical([item.person for item in self.manifest.partitions])
-            return keys.take(self.get_partition_indices())
+            return pd.Categorical.from_codes(self._expand_partitions(keys.codes), keys.categories)
         parts = [reader.read_column(name, max_value_count) for reader in self._batches]
         return parts[0] if len(parts) == 1 else concatenate_annotations(parts)
 
     def read_coordinates(self) -> Array | None:
         if not any(batch.has_coordinates for batch in self.manifest.batches):
             return None
-        return np.concatenate([reader.read_coordinates() for reader in self._batches])
+        blocks = (block for reader in self._batches for block in reader.iterate_coordinates())
+        return collect_rows(blocks, (self.cell_count, 2), np.float32)
 
     def get_file_rows(self) -> dict[str, range]:
         paths, cell_counts = [], [0]

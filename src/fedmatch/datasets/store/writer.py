@@ -5,8 +5,8 @@ interleaved, and a reader finds a block of the input order in whole segments.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
-from itertools import pairwise
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,12 +15,14 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.compute as pc
-from scipy.sparse import csr_array, vstack
+from scipy.sparse import csr_array
 from xxhash import xxh3_128
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.preparation.blocks import get_block_ranges, read_block, split_range
+from fedmatch.datasets.preparation.blocks import Block, concatenate_blocks, map_blocks, read_block, split_range
+from fedmatch.datasets.preparation.packing import PackedRows, pack_rows
 from fedmatch.datasets.preparation.workers import Workers
+from fedmatch.datasets.sources.annotations import count_codes
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.datasets.store.files import FileWriter
 from fedmatch.datasets.store.manifest import ANNOTATIONS_SUFFIX, VALUES_SUFFIX, Batch, Origin, Partition
@@ -37,9 +39,10 @@ from fedmatch.datasets.store.segments import (
 from fedmatch.errors import InputError
 from fedmatch.storage.files import sync_path
 
-_BLOCK_ENTRY_COUNT, _BLOCK_ROW_COUNT = 2**22, 2**18
+_BLOCK_ENTRY_COUNT, _BLOCK_ROW_COUNT = 2**20, 2**18
 """A block ends with the first read of the source that reaches either."""
-_SEGMENT_ENTRY_COUNT = 2**19
+_DONORS_PER_BLOCK, _MAX_BLOCK_MULTIPLE = 32, 8
+"""A block of more donors takes a multiple of the entries, because each segment has a fixed cost."""
 _SAMPLE_COUNT, _SAMPLE_ROW_COUNT = 16, 128
 _ESTIMATED_NAME_BYTES, _ESTIMATED_COLUMN_BYTES = 24, 3
 
@@ -88,83 +91,88 @@ def _split_rows(donors: Donors, rows: slice) -> Iterator[tuple[int, Array]]:
 
 
 def _write_field(
-    files: Sequence[_File], field: str, take_rows: Callable[[Array], pa.Array], donors: Donors, workers: Workers
+    files: Sequence[_File], field: str, arrays: Iterable[pa.Array], donors: Donors, workers: Workers
 ) -> None:
-    def encode_rows(rows: Array) -> tuple[pa.Array, bytes]:
-        return (values := take_rows(rows)), encode_array(values)
+    """`arrays` hold the consecutive input rows. A dictionary is resolved, so no file has another donor's values."""
 
-    for block in split_range(len(donors.indices), COLUMN_BLOCK_ROW_COUNT):
-        parts = dict(_split_rows(donors, block))
-        segments = workers.map_items(encode_rows, [rows + block.start for rows in parts.values()])
-        for donor, segment in zip(parts, segments, strict=True):
-            files[donor].append_array(field, *segment)
+    def list_blocks() -> Iterator[tuple[slice, pa.Array]]:
+        start = 0
+        for array in arrays:
+            for rows in split_range(len(array), COLUMN_BLOCK_ROW_COUNT):
+                yield slice(start + rows.start, start + rows.stop), array[rows]
+            start += len(array)
+
+    def encode_block(item: tuple[slice, pa.Array]) -> list[tuple[int, pa.Array, bytes]]:
+        block, segments = item[1].dictionary_decode() if pa.types.is_dictionary(item[1].type) else item[1], []
+        for donor, rows in _split_rows(donors, item[0]):
+            segments.append((donor, (values := block.take(rows)), encode_array(values)))
+        return segments
+
+    for donor, values, data in chain.from_iterable(workers.map_stream(encode_block, list_blocks())):
+        files[donor].append_array(field, values, data)
 
 
-def _read_matrix(source: CellSource, rows: slice, feature_indices: Array | None) -> csr_array:
-    offsets, features, values = read_block(source, rows)
-    matrix = csr_array((values, features, offsets.astype(np.int32)), (len(offsets) - 1, len(source.feature_names)))
-    return matrix if feature_indices is None else matrix[:, feature_indices].sorted_indices()
-
-
-def _read_blocks(source: CellSource, feature_names: tuple[str, ...], workers: Workers) -> Iterator[csr_array]:
+def _group_blocks(
+    source: CellSource, feature_names: tuple[str, ...], donors: Donors, workers: Workers
+) -> Iterator[tuple[slice, list[Block]]]:
+    """Yield the rows of each block of the store, and its parts with the features in the order of `feature_names`."""
     indices = (
-        None if feature_names == source.feature_names else pd.Index(source.feature_names).get_indexer(feature_names)
+        pd.Index(source.feature_names).get_indexer(feature_names) if feature_names != source.feature_names else None
     )
-    parts, entry_count, row_count = [], 0, 0
-    for part in workers.map_items(
-        lambda rows: _read_matrix(source, rows, indices), get_block_ranges(source), "Importing"
-    ):
+
+    def order_features(rows: slice, block: Block) -> tuple[slice, Block]:
+        if indices is None:
+            return rows, block
+        matrix = csr_array(block[::-1], (block.row_count, len(indices)))[:, indices].sorted_indices()
+        return rows, Block(matrix.indptr.astype(np.int64), matrix.indices.astype(np.int32), matrix.data)
+
+    parts, start, entry_count, has_cells = [], 0, 0, np.zeros(len(donors.names) + 1, bool)
+    for rows, part in map_blocks(source, order_features, workers, "Importing"):
         parts.append(part)
-        entry_count, row_count = entry_count + part.nnz, row_count + part.shape[0]
-        if entry_count >= _BLOCK_ENTRY_COUNT or row_count >= _BLOCK_ROW_COUNT:
-            yield vstack(parts, "csr")
-            parts, entry_count, row_count = [], 0, 0
-    if parts:
-        yield vstack(parts, "csr")
-
-
-def _encode_matrix(matrix: csr_array) -> bytes:
-    return encode_values(matrix.indptr, matrix.indices, matrix.data, matrix.shape[1])
-
-
-def _write_block(files: Sequence[_File], block: csr_array, start: int, donors: Donors, workers: Workers) -> None:
-    def encode_rows(item: tuple[int, Array]) -> tuple[csr_array, bytes]:
-        return (matrix := block[item[1]]), _encode_matrix(matrix)
-
-    lengths = np.diff(block.indptr)
-    items = [
-        (donor, part)
-        for donor, rows in _split_rows(donors, slice(start, start + block.shape[0]))
-        for part in np.split(rows, np.flatnonzero(np.diff(np.cumsum(lengths[rows]) // _SEGMENT_ENTRY_COUNT)) + 1)
-    ]
-    for (donor, rows), (matrix, data) in zip(items, workers.map_items(encode_rows, items), strict=True):
-        features = matrix.indices.astype(np.int32, copy=False)
-        files[donor].hash_arrays(
-            VALUES_FIELD, lengths=lengths[rows].astype(np.int32), features=features, values=matrix.data
-        )
-        files[donor].writer.append_segment(VALUES_FIELD, len(rows), data)
+        entry_count, has_cells[donors.indices[rows]] = entry_count + len(part.values), True
+        multiple = min(-(-int(has_cells.sum()) // _DONORS_PER_BLOCK), _MAX_BLOCK_MULTIPLE)
+        is_full = entry_count >= multiple * _BLOCK_ENTRY_COUNT or rows.stop - start >= _BLOCK_ROW_COUNT
+        if is_full or rows.stop == source.cell_count:
+            yield slice(start, rows.stop), parts
+            parts, start, entry_count, has_cells[:] = [], rows.stop, 0, False
 
 
 def _write_values(
     source: CellSource, files: Sequence[_File], feature_names: tuple[str, ...], donors: Donors, workers: Workers
-) -> tuple[tuple[int, ...], bool]:
-    """Return the row count of each block, and whether the source has coordinates."""
-    _write_field(files, NAMES_FIELD, source.read_cell_names().cast(pa.string()).take, donors, workers)
-    if (coordinates := source.read_coordinates()) is not None:
-        for field, axis in zip(COORDINATE_FIELDS, coordinates.T, strict=True):
-            _write_field(files, field, pa.array(np.ascontiguousarray(axis, np.float32)).take, donors, workers)
-    bounds = [0]
-    for block in _read_blocks(source, feature_names, workers):
-        _write_block(files, block, bounds[-1], donors, workers)
-        bounds.append(bounds[-1] + block.shape[0])
-    return tuple(np.diff(bounds).tolist()), coordinates is not None
+) -> tuple[int, ...]:
+    """Return the row count of each block."""
+
+    def encode_block(item: tuple[slice, list[Block]]) -> tuple[int, list[tuple[int, PackedRows, bytes]]]:
+        block = concatenate_blocks(item[1])
+        item[1].clear()
+        parts = ((donor, pack_rows(block, rows)) for donor, rows in _split_rows(donors, item[0]))
+        return block.row_count, [(donor, packed, encode_values(packed)) for donor, packed in parts]
+
+    row_counts = []
+    for row_count, segments in workers.map_stream(encode_block, _group_blocks(source, feature_names, donors, workers)):
+        row_counts.append(row_count)
+        for donor, packed, data in segments:
+            files[donor].hash_arrays(VALUES_FIELD, **packed._asdict())
+            files[donor].writer.append_segment(VALUES_FIELD, len(packed.lengths), data)
+    return tuple(row_counts)
+
+
+def _write_coordinates(source: CellSource, files: Sequence[_File], donors: Donors, workers: Workers) -> bool:
+    """Return whether the source has any."""
+    if (coordinates := source.read_coordinates()) is None:
+        return False
+    for field, axis in zip(COORDINATE_FIELDS, coordinates.T, strict=True):
+        ranges = split_range(len(axis), COLUMN_BLOCK_ROW_COUNT)
+        _write_field(files, field, (pa.array(axis[rows].astype(np.float32)) for rows in ranges), donors, workers)
+    return True
 
 
 def _write_annotations(
     source: CellSource, files: Sequence[_File], column_names: Sequence[str], donors: Donors, workers: Workers
 ) -> dict[str, str]:
     """Return the error of each unreadable column. One that nobody may ever use must not prevent the import."""
-    _write_field(files, ROWS_FIELD, lambda rows: pa.array(rows, pa.int32()), donors, workers)
+    ranges = split_range(len(donors.indices), COLUMN_BLOCK_ROW_COUNT)
+    _write_field(files, ROWS_FIELD, (pa.array(np.r_[rows], pa.int32()) for rows in ranges), donors, workers)
     source.prefetch_columns(column_names)
     errors = {}
     for name in column_names:
@@ -173,7 +181,7 @@ def _write_annotations(
         except InputError as error:
             errors[name] = str(error)
             continue
-        _write_field(files, get_column_field(name), column.take, donors, workers)
+        _write_field(files, get_column_field(name), [column], donors, workers)
     return errors
 
 
@@ -191,7 +199,9 @@ def write_batch(
     indices, features_digest = range(len(donors.names)), xxh3_128(msgspec.json.encode(feature_names)).hexdigest()
     values_files = [_File(directories, VALUES_SUFFIX, index, features_digest) for index in indices]
     annotation_files = [_File(directories, ANNOTATIONS_SUFFIX, index, None) for index in indices]
-    block_row_counts, has_coordinates = _write_values(source, values_files, feature_names, donors, workers)
+    _write_field(values_files, NAMES_FIELD, source.iterate_cell_names(), donors, workers)
+    has_coordinates = _write_coordinates(source, values_files, donors, workers)
+    block_row_counts = _write_values(source, values_files, feature_names, donors, workers)
     errors = _write_annotations(source, annotation_files, column_names, donors, workers)
     written_names = tuple(name for name in column_names if name not in errors)
     finished_files = [
@@ -205,7 +215,7 @@ def write_batch(
     for sample, bounds in zip(origin.options.samples, pairwise(np.cumsum([0, *file_row_counts])), strict=True):
         for donor in np.unique(donors.indices[slice(*bounds)]).tolist():
             sample_paths[donor].append(sample.path)
-    cell_counts = np.bincount(donors.indices + 1, minlength=len(indices) + 1)[1:].tolist()
+    cell_counts = count_codes(donors.indices, len(indices)).tolist()
     partitions = tuple(
         Partition(donors.names[index], cell_counts[index], values[0], annotations[0], tuple(sample_paths[index]))
         for index, (values, annotations) in enumerate(finished_files)
@@ -229,8 +239,7 @@ def estimate_batch_size(source: CellSource, column_count: int) -> int:
         slice(part.start, min(part.stop, part.start + _SAMPLE_ROW_COUNT))
         for part in split_range(source.cell_count, step)
     )
-    sample = vstack([_read_matrix(source, part, None) for part in rows], "csr")
-    cell_size = (
-        len(_encode_matrix(sample)) / sample.shape[0] + _ESTIMATED_NAME_BYTES + _ESTIMATED_COLUMN_BYTES * column_count
-    )
+    sample = concatenate_blocks([read_block(source, part) for part in rows])
+    value_bytes = len(encode_values(pack_rows(sample, np.arange(sample.row_count)))) / sample.row_count
+    cell_size = value_bytes + _ESTIMATED_NAME_BYTES + _ESTIMATED_COLUMN_BYTES * column_count
     return int(cell_size * source.cell_count)

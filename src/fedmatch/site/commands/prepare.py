@@ -146,7 +146,7 @@ def register_version(
                 versions = [
                     item
                     if item.info.digest == info.digest
-                    else update_version(layout, staging, item, plan.manifest, batch, dataset)
+                    else update_version(layout, staging, item, plan.manifest, batch)
                     for item in versions
                 ]
             with (

@@ -10,7 +10,8 @@ import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.prepared import FORMAT_VERSION, PreparedDataset
+from fedmatch.datasets.preparation.names import compute_source_hash
+from fedmatch.datasets.prepared import FORMAT_VERSION
 from fedmatch.datasets.store.manifest import Batch, Manifest, Origin, erase_sample_annotations, format_name_prefix
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
@@ -218,9 +219,8 @@ def update_version(
     version: Registration,
     manifest: Manifest,
     batch: Batch,
-    dataset: PreparedDataset,
 ) -> Registration:
-    """Let an earlier `version` follow the import of `batch`, which is part of the `manifest` of the new `dataset`.
+    """Let an earlier `version` follow the import of `batch`, which is part of the `manifest` of the new version.
 
     It takes the new annotations and the new path if the import has its cells. Otherwise it keeps its own, and is no
     longer compared with the source.
@@ -232,8 +232,10 @@ def update_version(
     with suppress(DamagedDatasetError):
         has_donors = version.options.donor_column in (None, manifest.donor_column)
         is_whole = not list_withdrawals(layout, version.info.digest)
-        if has_donors and is_whole and open_dataset(layout, version.info.digest).source_hash == dataset.source_hash:
-            return attach_manifest(version, manifest)
+        if has_donors and is_whole:
+            source_hash = compute_source_hash(staging.open_cells(version.info.name, manifest), staging.workers)
+            if open_dataset(layout, version.info.digest).source_hash == source_hash:
+                return attach_manifest(version, manifest)
     return version
 
 

@@ -64,8 +64,10 @@ class DonorAdmission:
             raise InputError("--cohort, --donor-map and --reassign-donors require --donor-column")
         if not source.cell_count:
             return frozenset()
-        indices, values = read_donors(source, donor_column) if donor_column else (np.zeros(source.cell_count, int), ())
-        digests = compute_names_digests(source.read_cell_names(), indices, len(values)) if values else []
+        indices, values = (
+            read_donors(source, donor_column) if donor_column else (np.zeros(source.cell_count, np.int32), ())
+        )
+        digests = compute_names_digests(source.iterate_cell_names(), indices, len(values)) if values else []
         copies = find_copies(self._layout, stored, source, indices, workers)
         donors = SourceDonors(self._name, self._current.info.digest if self._current else None, values, digests, copies)
         cohort, ids = identify_donors(stored, donors, declaration)

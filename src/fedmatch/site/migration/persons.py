@@ -46,7 +46,7 @@ def _create_attribution(
     layout: SiteLayout, name: str, cohort: str, dataset: PreparedDataset, donors: RowValues
 ) -> Attribution:
     indices, values = donors
-    names_digests = compute_names_digests(dataset.read_cell_names(), indices, len(values))
+    names_digests = compute_names_digests([dataset.read_cell_names()], indices, len(values))
     attributed = {
         value: Donor(DonorId.create(cohort, value), value, compute_donor_token(dataset.secret, value), names_digest)
         for value, names_digest in zip(values, names_digests, strict=True)

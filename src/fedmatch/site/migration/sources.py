@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.preparation.scan import scan_source
+from fedmatch.datasets.preparation.names import compute_source_hash
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
@@ -83,11 +83,7 @@ def _verify_cells(layout: SiteLayout, dataset: PreparedDataset, cells: CellSourc
             hash_cells(cells, dataset.feature_names, workers).hashes[is_kept], expected_hashes
         )
     else:
-        is_equal = (
-            cells.cell_count == dataset.cell_count
-            and scan_source(cells, cells.read_cell_names(), dataset.value_scale, workers).source_hash
-            == dataset.source_hash
-        )
+        is_equal = cells.cell_count == dataset.cell_count and compute_source_hash(cells, workers) == dataset.source_hash
     if not is_equal:
         raise InputError("it does not give the cells that were prepared")
     return is_kept

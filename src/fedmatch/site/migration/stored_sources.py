@@ -1,6 +1,6 @@
 """Opens a source with a stored interpretation, as the release that stored it did. See `readers` for the suffixes."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -35,6 +35,9 @@ class _Source04(FileSource):
 
     def _mask_texts(self, values: pa.Array) -> pa.Array:
         return values
+
+    def _mask_numbers(self, values: Array) -> pa.Array:
+        return pa.array(values, from_pandas=True)
 
     def _join_column_parts(self, parts: list[pd.Categorical]) -> pd.Categorical:
         return parts[0] if len(parts) == 1 else concatenate_annotations(parts)
@@ -81,8 +84,8 @@ class SourceV1(_Source03):
     def _restore_assignments(self, stored: Interpretation) -> None:
         self._headers[0].assignments = classify_stored_columns(self._parts[0].file, self.side, self._linkable_features)
 
-    def read_cell_names(self) -> pa.Array:
-        return self._cell_names
+    def iterate_cell_names(self) -> Iterator[pa.Array]:
+        yield self._cell_names
 
 
 def open_stored_source(

@@ -1,0 +1,79 @@
+"""Sorts the cells' arrays by meta-cell on disk: sorted runs, and then one merge for each array."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import pairwise
+from math import prod
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from fedmatch.arrays import Array, Arrays
+from fedmatch.datasets.preparation.blocks import compute_offsets
+from fedmatch.datasets.preparation.checkpoints import Checkpoints
+
+_HEADER_BYTES = 16
+_BYTES_PER_CHUNK = 2**25
+_KEY_NAME = "metacells"
+
+
+class Column(NamedTuple):
+    data_type: np.dtype[Any]
+    row_shape: tuple[int, ...]
+
+    @property
+    def row_bytes(self) -> int:
+        return self.data_type.itemsize * prod(self.row_shape)
+
+
+def describe_columns(arrays: Arrays) -> dict[str, Column]:
+    return {name: Column(array.dtype, array.shape[1:]) for name, array in sorted(arrays.items())}
+
+
+def write_run(checkpoints: Checkpoints, name: str, metacells: Array, arrays: Arrays, stop_row: int) -> Path:
+    """Write cells in the order of their int32 `metacells`. `stop_row` is the first input row of the next run."""
+    columns = np.array([len(metacells), stop_row]), metacells, *(arrays[name] for name in sorted(arrays))
+    return checkpoints.write_file(name, (np.ascontiguousarray(array).reshape(-1).view(np.uint8) for array in columns))
+
+
+class Run:
+    """A file of `write_run`."""
+
+    def __init__(self, path: Path, columns: Mapping[str, Column]) -> None:
+        self._path, self._columns = path, {_KEY_NAME: Column(np.dtype(np.int32), ()), **columns}
+        self.cell_count, self.stop_row = np.fromfile(path, np.int64, 2).tolist()
+        sizes = np.array([column.row_bytes for column in self._columns.values()]) * self.cell_count
+        self._offsets = dict(zip(self._columns, (_HEADER_BYTES + compute_offsets(sizes)).tolist(), strict=False))
+
+    def read_rows(self, name: str, start: int, stop: int) -> Array:
+        """Return one opaque element for each row."""
+        row_bytes = self._columns[name].row_bytes
+        return np.fromfile(self._path, f"V{row_bytes}", stop - start, offset=self._offsets[name] + start * row_bytes)
+
+    def read_metacells(self) -> Array:
+        return self.read_rows(_KEY_NAME, 0, self.cell_count).view(np.int32)
+
+
+class StoredOrder:
+    """The cells of `runs` by meta-cell, and within each in the order of `runs`. It holds 4 bytes for each cell."""
+
+    def __init__(self, runs: Sequence[Run], metacell_count: int) -> None:
+        self.sizes = np.zeros(metacell_count, np.int64)
+        for run in runs:
+            self.sizes += np.bincount(run.read_metacells(), minlength=metacell_count)
+        self._runs, self._indices, cursors = runs, list[Array](), compute_offsets(self.sizes)[:-1]
+        for run in runs:
+            counts = np.bincount(metacells := run.read_metacells(), minlength=metacell_count)
+            shifts = cursors - compute_offsets(counts)[:-1]
+            self._indices.append((np.arange(len(metacells)) + shifts[metacells]).astype(np.int32))
+            cursors += counts
+
+    def iterate_blocks(self, name: str, column: Column) -> Iterator[Array]:
+        """Yield the consecutive blocks of the array `name`."""
+        cell_count = int(self.sizes.sum())
+        for bounds in pairwise([*range(0, cell_count, _BYTES_PER_CHUNK // column.row_bytes), cell_count]):
+            block = np.empty(bounds[1] - bounds[0], f"V{column.row_bytes}")
+            for run, indices in zip(self._runs, self._indices, strict=True):
+                start, stop = indices.searchsorted(np.array(bounds, np.int32)).tolist()
+                block[indices[start:stop] - bounds[0]] = run.read_rows(name, start, stop)
+            yield block.view(column.data_type).reshape(-1, *column.row_shape)
