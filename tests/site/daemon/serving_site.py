@@ -51,8 +51,8 @@ class ServingSite:
         self.releases = ReleaseHandler(layout, self.host, self.jobs)
 
     async def stop_idle_workers(self):
-        for idle in list(self.jobs._idle_workers.values()):
-            self.jobs.cancel_jobs({idle.dataset_digest})
+        for digest, idle in list(self.jobs._idle_workers.items()):
+            self.jobs.cancel_jobs({digest})
             await idle.process.wait()
 
     def edit_policy(self, **fields):

@@ -96,7 +96,8 @@ class AtlasSender:
     async def _compute_summary(self, message: messages.ComputeAtlasSummary) -> PlainSummary | messages.ReleasePending:
         if (plan := await asyncio.to_thread(self._authorize_summary, message.key, message.dataset)) is None:
             return messages.ReleasePending(0.0)
-        if not isinstance(content := await self._jobs.poll_job(plan[0], QueueKey("summaries")), ReleaseContent):
+        # The summary is due together with the last labels, so a queue of its own would start a second worker.
+        if not isinstance(content := await self._jobs.poll_job(plan[0], QueueKey("labels")), ReleaseContent):
             return messages.ReleasePending(0.0)
         alignment = await asyncio.to_thread(create_alignment_store(self._layout).read_file, message.key)
         return PlainSummary(plan[1], content, alignment.digest if alignment else None)

@@ -24,8 +24,8 @@ _WAIT_SECONDS = 1.0
 _MAX_QUEUE_LENGTH = 16
 _RETENTION_SECONDS = 60.0
 """How long a result waits for the next poll."""
-_IDLE_SECONDS = 10.0
-"""A worker's imports take a second, and an atlas requests the same labels for each of a site's runs."""
+_IDLE_SECONDS, _MAX_IDLE_COUNT = 30.0, 3
+"""A worker's imports take a second, and an atlas sends it a job for each run, its summary and its map."""
 FRAME_HEADER_BYTES = 8
 _NICENESS, _LARGE_NICENESS = 5, 15
 _MIN_STALL_TIMEOUT_SECONDS = 10.0
@@ -92,7 +92,6 @@ class _JobState:
 
 class _IdleWorker(NamedTuple):
     process: asyncio.subprocess.Process
-    dataset_digest: str
     expiry: asyncio.TimerHandle
 
 
@@ -103,7 +102,8 @@ class JobQueues:
         self._layout = load_layout(directory)
         self._states: dict[Job, _JobState] = {}
         self._locks: defaultdict[QueueKey, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._idle_workers: dict[QueueKey, _IdleWorker] = {}
+        self._idle_workers: dict[str, _IdleWorker] = {}
+        """By the digest of the only dataset that each has read, oldest first."""
 
     async def poll_job(self, job: Job, queue: QueueKey) -> ReleaseContent | ReleasePending | None:
         """Start `job` unless it has been started, and wait briefly. Raise `RejectionError` if it has failed.
@@ -136,8 +136,8 @@ class JobQueues:
         """Kill the workers of these datasets, and discard their results."""
         for job in [job for job in self._states if job.dataset_digest in dataset_digests]:
             self._states.pop(job).task.cancel()
-        for queue in [queue for queue, idle in self._idle_workers.items() if idle.dataset_digest in dataset_digests]:
-            self._stop_idle_worker(queue)
+        for digest in dataset_digests:
+            self._stop_idle_worker(digest)
 
     def _start_job(self, job: Job, queue: QueueKey) -> _JobState:
         if sum(state.queue == queue for state in self._states.values()) >= _MAX_QUEUE_LENGTH:
@@ -157,20 +157,25 @@ class JobQueues:
             return await self._run_worker(job, state)
 
     async def _take_worker(self, job: Job, queue: QueueKey) -> asyncio.subprocess.Process:
-        """Return the queue's idle worker if its last job had the same dataset, and otherwise a new one."""
-        idle = self._idle_workers.get(queue)
-        if idle and idle.dataset_digest == job.dataset_digest and idle.process.returncode is None:
-            del self._idle_workers[queue]
+        """Return the idle worker of the job's dataset, or else a new one. A large job needs another niceness."""
+        if not queue.is_large and (idle := self._idle_workers.pop(job.dataset_digest, None)):
             idle.expiry.cancel()
-            return idle.process
-        self._stop_idle_worker(queue)
+            if idle.process.returncode is None:
+                return idle.process
         arguments = (str(self._layout.directory), str(_LARGE_NICENESS if queue.is_large else _NICENESS))
         command = (sys.executable, "-P", "-m", "fedmatch.site.daemon.release_worker", *arguments)
         pipe = asyncio.subprocess.PIPE
         return await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe)
 
-    def _stop_idle_worker(self, queue: QueueKey) -> None:
-        if idle := self._idle_workers.pop(queue, None):
+    def _keep_idle_worker(self, digest: str, worker: asyncio.subprocess.Process) -> None:
+        self._stop_idle_worker(digest)
+        expiry = asyncio.get_running_loop().call_later(_IDLE_SECONDS, self._stop_idle_worker, digest)
+        self._idle_workers[digest] = _IdleWorker(worker, expiry)
+        if len(self._idle_workers) > _MAX_IDLE_COUNT:
+            self._stop_idle_worker(next(iter(self._idle_workers)))
+
+    def _stop_idle_worker(self, digest: str) -> None:
+        if idle := self._idle_workers.pop(digest, None):
             idle.expiry.cancel()
             _kill_worker(idle.process)
 
@@ -192,8 +197,7 @@ class JobQueues:
             output.cancel()
             stall.cancel()
             if is_reusable:
-                expiry = asyncio.get_running_loop().call_later(_IDLE_SECONDS, self._stop_idle_worker, state.queue)
-                self._idle_workers[state.queue] = _IdleWorker(worker, job.dataset_digest, expiry)
+                self._keep_idle_worker(job.dataset_digest, worker)
             else:
                 _kill_worker(worker)
 
