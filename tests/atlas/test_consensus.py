@@ -74,3 +74,9 @@ def test_only_the_partner_with_swapped_labels_is_flagged():
     assert [item.swapped_labels for item in agreements] == [[], [], [("B", "C")], []]
     assert np.argmin([item.share for item in agreements]) == 2
     assert compare_partners(partners[:1]) == [(None, [])]
+
+
+def test_swap_is_flagged_although_one_label_never_wins_among_the_others():
+    truth, weights = np.repeat([0, 1, 2], 100), np.ones(300)
+    partners = [PartnerLabels(names, truth, weights) for names in ("ABC", "ABB", "ABB", "CBA")]
+    assert [item.swapped_labels for item in compare_partners(partners)][-1] == [("A", "C")]

@@ -20,6 +20,11 @@ class Consensus(NamedTuple):
     """float32[cell]: the weight of the votes for the label, divided by the number of partners. NaN without a vote."""
 
 
+def convert_to_votes(weights: Array) -> Array:
+    """Return a positive uint32 for each of `weights`, which lie between 0 and 1."""
+    return np.maximum(np.rint(weights.astype(np.float32) * _WEIGHT_SCALE).astype(np.uint32), 1)
+
+
 class VoteCounter:
     """Holds four bytes for each cell and label, for any number of partners."""
 
@@ -36,10 +41,9 @@ class VoteCounter:
         for code, name in enumerate(names):
             if name:
                 rows = np.flatnonzero(codes == code)
-                votes = np.rint(weights[rows].astype(np.float32) * _WEIGHT_SCALE).astype(np.uint32)
                 if name not in self._totals:
                     self._totals[name] = np.zeros(self._cell_count, np.uint32)
-                self._totals[name][rows] += np.maximum(votes, 1)
+                self._totals[name][rows] += convert_to_votes(weights[rows])
 
     def compute_consensus(self) -> Consensus:
         """The label with the largest total wins. Of equal ones, the first in sorted order does."""
