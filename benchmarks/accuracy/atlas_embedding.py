@@ -1,18 +1,23 @@
 """Scores the common axes of an atlas by the neighbours of its shared meta-cells."""
 
 from collections.abc import Mapping, Sequence
+from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
 import pandas as pd
+from anndata import AnnData
 
 from benchmarks.accuracy.metrics import UNLABELLED, Metrics
 from fedmatch.arrays import Array
 from fedmatch.atlas.alignment.shard import align_datasets
-from fedmatch.atlas.alignment.site import Embedding, RunAxes, summarize_dataset
+from fedmatch.atlas.alignment.site import Embedding, RunAxes, get_shared_populations, summarize_dataset
+from fedmatch.atlas.comparison import compare_labels
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.numerics.vectors import normalize_rows
 
+MIN_SWAPPED_SHARE = 0.05
+"""Two labels are swapped if each has this share of the site's cells."""
 _SAMPLE_SIZE = 500
 _NEIGHBOR_COUNT, _VOTER_COUNT = 15, 5
 Runs = Mapping[tuple[str, str], Mapping[str, RunAxes]]
@@ -66,6 +71,34 @@ def _score_neighbors(sites: Sequence[Site], positions: Sequence[Array]) -> Metri
     return metrics
 
 
+def _count_outliers(sites: Mapping[str, Site], embeddings: Mapping[str, Embedding]) -> Metrics:
+    """Swap two frequent labels of one dataset in the researcher's map, and count how often the report names them."""
+    frames = []
+    for name in embeddings:
+        populations = get_shared_populations(sites[name].dataset)
+        counts = pd.crosstab(populations, sites[name].label_metacells())
+        labels = counts.idxmax(axis=1).where(2 * counts.max(axis=1) > counts.sum(axis=1))
+        shares = counts.sum(axis=1) / len(populations)
+        frames.append(pd.DataFrame({"dataset": name, "label": labels.where(labels != UNLABELLED), "share": shares}))
+    rows = pd.concat(frames, ignore_index=True).rename(index=str)
+    positions = {"X_atlas": np.vstack([embedding.embed_populations() for embedding in embeddings.values()])}
+
+    def list_outliers(labels: pd.Series) -> list[list[str]]:
+        return compare_labels(AnnData(obs=rows.assign(label=labels), obsm=positions)).outliers.to_numpy().tolist()
+
+    are_flagged = []
+    for name, own in rows.groupby("dataset"):
+        shares = own.groupby("label")["share"].sum()
+        for first, second in combinations(shares.index[shares >= MIN_SWAPPED_SHARE], 2):
+            swapped = (
+                rows["label"].replace({first: second, second: first}).where(rows["dataset"] == name, rows["label"])
+            )
+            are_flagged.append([name, first, second] in list_outliers(swapped))
+    false_alarm_count = len({name for name, *_ in list_outliers(rows["label"])})
+    counts = len(embeddings), false_alarm_count, len(are_flagged), sum(are_flagged)
+    return dict(zip(("datasets", "false alarms", "swaps", "flagged swaps"), counts, strict=True))
+
+
 def score_embedding(sites: Mapping[str, Site], runs: Runs) -> Metrics:
     """`transfer` is between sites of one modality. The update adds the last RNA site to an atlas of the others."""
     pairwise = pd.DataFrame(
@@ -80,4 +113,5 @@ def score_embedding(sites: Mapping[str, Site], runs: Runs) -> Metrics:
     embeddings, axis_shift = fit_embeddings(sites, runs, earlier)
     positions = [embedding.embed_components(sites[name].get_components()) for name, embedding in embeddings.items()]
     metrics = _score_neighbors([sites[name] for name in embeddings], positions)
-    return {"pairwise purity": pairwise["purity"].mean(), **metrics, "axis shift": axis_shift}
+    outliers = _count_outliers(sites, embeddings)
+    return {"pairwise purity": pairwise["purity"].mean(), **metrics, "axis shift": axis_shift, **outliers}

@@ -43,6 +43,7 @@ if TYPE_CHECKING:
 
     from fedmatch.atlas.client import AtlasClient
     from fedmatch.links.resolve import ResolvedLinks
+    from fedmatch.report.atlas import AtlasReport
 
 Where = str | tuple[str, Iterable[object]]
 _Replies = dict[str, api.StatusReply]
@@ -442,6 +443,16 @@ class Client:
         if warning := data.uns["atlas_map"].get("warning"):
             warnings.warn(warning, stacklevel=2)
         return data
+
+    def load_atlas_report(self, name: str, *, skip: Iterable[str] = ()) -> "AtlasReport":
+        """Return the map of a succeeded atlas, and its tables as DataFrames. `write_html` writes them as one page."""
+        from fedmatch.report.atlas import create_atlas_report
+
+        status, data = self.get_atlas_status(name), self.load_atlas_map(name, skip=skip)
+        if status.version != data.uns["atlas_map"]["version"] or status.state != "succeeded":
+            raise UnavailableError(f"atlas {name} has changed during the report; repeat it")
+        lineages = self._atlases.read_lineages(status, set(data.obs["dataset"]), self.get_record)
+        return create_atlas_report(status, data, lineages)
 
     def list_atlases(self) -> list[AtlasStatus]:
         """Return the researcher's own atlases, newest first."""

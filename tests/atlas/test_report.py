@@ -4,8 +4,9 @@ import anndata
 import numpy as np
 import pandas as pd
 
+from fedmatch.lineages.overlap import SiteLineages
 from fedmatch.protocol.atlas_api import AtlasStatus
-from fedmatch.report.atlas import compare_labels, render_atlas_report
+from fedmatch.report.atlas import create_atlas_report
 
 SCRIPT = "<script>T</script>"
 STATUS = AtlasStatus("immune", 2, "succeeded", "ada", 0.0, (), ("d",), (), ())
@@ -22,20 +23,31 @@ def create_map(labels):
     return anndata.AnnData(obs=observations, obsm={"X_atlas": positions}, uns={"atlas_map": {"skipped": "[]"}})
 
 
-def test_report_shows_the_dataset_whose_labels_differ_and_keeps_them_as_text():
-    data = create_map(
-        {"a/x": [SCRIPT, "B", "NK"], "b/x": [SCRIPT, "B", "NK"], "c/x": [SCRIPT, "B", "NK"], "e/x": [SCRIPT, "NK", "B"]}
-    )
-    swapped = compare_labels(data).query("dataset == 'e/x' and label == 'NK'")
-    assert swapped[["other_dataset", "other_label"]].values.tolist() == [["a/x", "B"], ["b/x", "B"], ["c/x", "B"]]
-    page = render_atlas_report(STATUS, data)
-    assert "e/x: the other datasets mostly use another name for 2 of its 3 labels" in page
-    assert "a/x: the other datasets mostly use another name for 0 of its 3 labels" in page
-    assert page.partition('id="agreement"')[2].count('<td class="number">50.0%') == 6
+def test_report_names_the_dataset_that_swaps_labels_and_keeps_them_as_text():
+    labels = dict.fromkeys(("a/x", "b/x", "c/x"), (SCRIPT, "B", "NK")) | {"e/x": [SCRIPT, "NK", "B"]}
+    report = create_atlas_report(STATUS, create_map(labels), {})
+    swapped = report.label_table.query("dataset == 'e/x' and label == 'NK'")
+    assert swapped.to_numpy()[:, 2:].tolist() == [["a/x", "B", 0.3], ["b/x", "B", 0.3], ["c/x", "B", 0.3]]
+    assert report.outliers.to_numpy().tolist() == [["e/x", "B", "NK"]]
+    np.testing.assert_allclose(report.agreement.loc["a/x"], [np.nan, 1, 1, 0.5])
+    assert report.composition["e/x"].to_dict() == {SCRIPT: 0.5, "NK": 0.3, "B": 0.2}
+    page = report.render_html()
+    assert "Outlier:</strong> e/x appears to swap “B” and “NK”" in page
+    assert "e/x (outlier): the others mostly give another label for 2 of its 3" in page
+    assert "a/x: the others mostly give another label for 0 of its 3" in page
+    assert page.partition('id="agreement"')[2].count(">50.0%</td>") == 6
     assert "<script" not in page and "&lt;script&gt;T" in page and "Dropped from the atlas:</strong> d" in page
 
 
-def test_report_needs_no_labels():
-    for labels in ([None] * 3, ["T", "B", None]):
-        page = render_atlas_report(STATUS, create_map({"a/x": labels, "b/x": [None] * 3}))
-        assert page.count("<circle") == 12 and 'id="agreement"' not in page
+def test_another_vocabulary_or_a_missing_label_is_no_outlier():
+    labels = {"a/x": ["T", "B", "NK"], "b/x": ["T", "B", "NK"], "c/x": ["CD4", "T", "NK"], "e/x": ["T", "T", "T"]}
+    assert create_atlas_report(STATUS, create_map(labels), {}).outliers.empty
+
+
+def test_report_needs_no_labels_and_shows_what_is_withheld():
+    lineages = {"a/x": SiteLineages(("B",), True, True, {}, {}, local=("epithelial",))}
+    for labels, share in (([None] * 3, 1), (["T", "B", None], 0.2)):
+        report = create_atlas_report(STATUS, create_map({"a/x": labels, "b/x": [None] * 3}), lineages)
+        assert report.withheld.to_numpy().tolist() == [[share, ("epithelial",)], [1, ()]]
+        page = report.render_html()
+        assert page.count("<circle") == 12 and 'id="agreement"' not in page and "<td>epithelial</td>" in page

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 import pandas as pd
 
-from benchmarks.accuracy.atlas_embedding import Site, score_embedding
+from benchmarks.accuracy.atlas_embedding import MIN_SWAPPED_SHARE, Site, score_embedding
 from benchmarks.accuracy.inputs import Input, InputCache
 from benchmarks.accuracy.metrics import UNLABELLED, compute_auroc
 from benchmarks.accuracy.parts.base import Check, Part, Settings, Table, Trial, check_maximum, check_minimum
@@ -32,8 +32,6 @@ _SPLIT_SEEDS = 0, 1
 _NO_FLOOR, _DEFAULT = "no floor", "default policy"
 _TWO_STUDIES = "two breast studies"
 _MIN_PARTNER_COUNT = 3
-_MIN_SWAPPED_SHARE = 0.05
-"""Two labels are swapped if the partner gives each to this share of the site's cells."""
 _BREAST_LABELS = {"Epithelial": "Tumour", "Myoepithelial": "Tumour", "Neutrophil": "Neutrophils"}
 _BREAST_LABELS |= dict.fromkeys(("CD4 T", "CD8 T", "NK cells"), "T/NK")
 """The label map from `mibi_dcis` to `mibi_breast` (model-labelled)."""
@@ -131,7 +129,7 @@ def _count_flagged_swaps(partners: list[PartnerLabels]) -> dict[str, int]:
     for index, partner in enumerate(partners):
         shares = np.bincount(partner.codes, minlength=len(partner.names)) / len(partner.codes)
         frequent = [
-            name for name, share in zip(partner.names, shares, strict=True) if name and share >= _MIN_SWAPPED_SHARE
+            name for name, share in zip(partner.names, shares, strict=True) if name and share >= MIN_SWAPPED_SHARE
         ]
         for first, second in combinations(sorted(frequent), 2):
             names = [{first: second, second: first}.get(name, name) for name in partner.names]
@@ -185,7 +183,10 @@ def _summarize_embedding(results: pd.DataFrame) -> Iterator[Table | Check]:
                 sites[names.setdefault(item.site, f"{len(names):02}")] = site
             axes[tuple(names[item.site] for item in transfers)] = {names[item.site]: item.axes for item in transfers}
         rows[name, case] = score_embedding(sites, axes)
-    yield Table("The embedding of the shared meta-cells", figures := pd.DataFrame(rows).T)
+    figures = pd.DataFrame.from_dict(rows, orient="index")
+    yield Table("The embedding of the shared meta-cells, and the report's outliers", figures)
+    flagged_share = figures["flagged swaps"].sum() / figures["swaps"].sum()
+    yield from check_minimum("share of swaps that the report flags", flagged_share, 0.95)
     if (key := ("mibi_dcis", _NO_FLOOR)) in rows:
         row = figures.loc[key]
         yield from check_maximum("loss of purity in mibi_dcis", row["pairwise purity"] - row["purity"], 0.02)

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from fedmatch.atlas import plan
 from fedmatch.atlas.servers import AtlasServers
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
+from fedmatch.lineages.overlap import SiteLineages, read_overlap
 from fedmatch.pki.identity import NAME_PATTERN
 from fedmatch.pki.signatures import read_identity, sign_message
 from fedmatch.protocol.api import Overview
@@ -27,7 +28,7 @@ from fedmatch.protocol.atlas import (
 )
 from fedmatch.protocol.atlas_api import AtlasStatus, AtlasView
 from fedmatch.protocol.prefixes import expand_run_id
-from fedmatch.protocol.records import RunCommand, Signed
+from fedmatch.protocol.records import RunCommand, RunRecord, Signed
 from fedmatch.protocol.spec import SIDES, Side
 from fedmatch.replication.client import select_newest_site
 from fedmatch.transport.servers import ServerPool, encode_request
@@ -199,6 +200,23 @@ class AtlasClient:
         with ThreadPoolExecutor(_MAX_REQUEST_COUNT) as executor:
             populations = dict(zip(datasets, executor.map(request_dataset, datasets), strict=True))
         return build_map(record.header, status, populations, features, skipped)
+
+    def read_lineages(
+        self, status: AtlasStatus, datasets: Collection[str], get_record: Callable[[str], RunRecord]
+    ) -> dict[str, SiteLineages]:
+        """Return what one run of each of `datasets` reports of its lineages. Its partner is among them, if any is."""
+        runs = sorted(status.runs, key=lambda run: sum(name in datasets for name in run.datasets))
+        sources = {name: (run.run_id, side) for run in runs for side, name in zip(SIDES, run.datasets, strict=True)}
+
+        def read_dataset(name: str) -> SiteLineages | None:
+            run_id, side = sources[name]
+            overlap = read_overlap(get_record(run_id).commits[0].report.metrics)
+            return overlap and overlap.sites[side]
+
+        with ThreadPoolExecutor(_MAX_REQUEST_COUNT) as executor:
+            return {
+                name: item for name, item in zip(datasets, executor.map(read_dataset, datasets), strict=True) if item
+            }
 
     def cancel_atlas(self, name: str) -> AtlasStatus:
         status = (view := self._read_view(name)).status

@@ -4,9 +4,11 @@ import json
 import sys
 import warnings
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from datetime import datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
@@ -27,13 +29,11 @@ from fedmatch.cli.options import (
 )
 from fedmatch.cli.run_options import AcceptConflictingLinks, AcceptInconclusive
 from fedmatch.client import Client
-from fedmatch.errors import InputError, UnavailableError
+from fedmatch.errors import InputError
 from fedmatch.protocol.atlas_api import AtlasRunStatus, AtlasStatus
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
+from fedmatch.protocol.text import escape_text
 from fedmatch.storage.temporary import replace_private_file
-
-if TYPE_CHECKING:
-    import anndata
 
 app = typer.Typer(help="Match all sites with each other, and give their cells one annotation.", no_args_is_help=True)
 
@@ -229,13 +229,12 @@ def _split_names(items: list[str] | None) -> list[str]:
     return list(filter(None, map(str.strip, ",".join(items or ()).split(","))))
 
 
-def _load_map(
-    client: Client, name: str, genes: list[str], markers: list[str], skip: list[str] | None
-) -> "anndata.AnnData":
-    with warnings.catch_warnings(action="ignore"):  # It is printed without a source line instead.
-        data = client.load_atlas_map(name, genes=genes, markers=markers, skip=skip or ())
-    print_warning(data.uns["atlas_map"].get("warning"))
-    return data
+@contextmanager
+def _print_warnings() -> Iterator[None]:
+    """Print the client's warnings without a source line."""
+    with warnings.catch_warnings(action="always", category=UserWarning):
+        warnings.showwarning = lambda message, *_: print_warning(str(message))
+        yield
 
 
 @app.command(
@@ -252,7 +251,10 @@ def export_map(
 ) -> None:
     """Write every site's populations in the atlas's axes, with their labels. Exits with 6 if a policy forbids it."""
     _check_output_path(output_path, ".h5ad", force)
-    data = _load_map(Client(cluster), name, _split_names(genes), _split_names(markers), skip)
+    with _print_warnings():
+        data = Client(cluster).load_atlas_map(
+            name, genes=_split_names(genes), markers=_split_names(markers), skip=skip or ()
+        )
     with replace_private_file(output_path) as temporary_path:
         data.write_h5ad(temporary_path)
     print(f"Wrote {data.n_obs} populations of {data.obs['dataset'].nunique()} datasets to {output_path}.")
@@ -266,15 +268,13 @@ def write_report(
     skip: _Skip = None,
     force: _Force = False,
 ) -> None:
-    """Write the map, each site's composition and the agreement of their labels as one self-contained HTML page."""
-    from fedmatch.report.atlas import render_atlas_report
-
+    """Write the map, each site's composition, the agreement of their labels and any outlier as one HTML page."""
     _check_output_path(output_path, ".html", force)
-    data = _load_map(client := Client(cluster), name, [], [], skip)
-    if (status := client.get_atlas_status(name)).version != data.uns["atlas_map"]["version"]:
-        raise UnavailableError(f"atlas {name} was updated during the report; repeat it")
-    with replace_private_file(output_path) as temporary_path:
-        temporary_path.write_text(render_atlas_report(status, data), encoding="utf-8")
+    with _print_warnings():
+        report = Client(cluster).load_atlas_report(name, skip=skip or ())
+    for dataset, label, other_label in report.outliers.itertuples(index=False):
+        print_warning(escape_text(f"{dataset} appears to swap the labels {label!r} and {other_label!r}"))
+    report.write_html(output_path)
     print(f"Wrote {output_path}.")
 
 

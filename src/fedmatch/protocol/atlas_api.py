@@ -52,6 +52,10 @@ class AtlasRunStatus(msgspec.Struct, frozen=True):
     notice: str | None = None
 
     @property
+    def datasets(self) -> list[str]:
+        return self.pair.split(" x ")
+
+    @property
     def is_terminal(self) -> bool:
         return self.state in ("succeeded", "failed", "refused", "cancelled")
 

@@ -1,20 +1,29 @@
 """The report of an atlas. It derives everything from the researcher's map, so it needs no further release."""
 
 import json
-from typing import Any, NamedTuple
+import os
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
 
 import anndata
 import numpy as np
 import pandas as pd
 
 from fedmatch.arrays import Array
+from fedmatch.atlas.comparison import compare_labels
+from fedmatch.lineages.overlap import SiteLineages
 from fedmatch.protocol.atlas_api import AtlasStatus
 from fedmatch.report.maps import color_by_label
 from fedmatch.report.page import render_page
+from fedmatch.storage.temporary import replace_private_file
 
 _PLOT_SIZE, _PLOT_MARGIN = 500, 20
 _MIN_RADIUS, _RADIUS_SCALE = 1.5, 30.0
-_LISTED_LABEL_COUNT = 3
+_LISTED_LABEL_COUNT = 2
+_LISTED_DATASET_COUNT = 7
+"""A dataset's table of labels has a column for the others that agree least, so the page grows linearly."""
 
 
 class _Plot(NamedTuple):
@@ -24,14 +33,16 @@ class _Plot(NamedTuple):
     legend: list[tuple[str, str]]
 
 
-class _LabelRow(NamedTuple):
-    label: str
-    others: list[tuple[str, float]]
-    """The most frequent labels of its nearest populations in the other datasets, with their shares."""
+class _LabelTable(NamedTuple):
+    """One dataset's labels against those of the others."""
+
+    datasets: list[str]
+    cells: dict[str, dict[str, list[tuple[str, float]]]]
+    """By label and other dataset, the most frequent labels there with their shares. The key "" pools all datasets."""
 
     @property
-    def is_differing(self) -> bool:
-        return self.others[0][0] != self.label
+    def differing_labels(self) -> list[str]:
+        return [label for label, row in self.cells.items() if row[""][0][0] != label]
 
 
 def _draw_plot(caption: str, observations: pd.DataFrame, plane: Array, column: str) -> _Plot:
@@ -49,59 +60,70 @@ def _draw_plot(caption: str, observations: pd.DataFrame, plane: Array, column: s
     return _Plot(caption, sorted(dots, key=lambda dot: -dot[2]), [(names[i], colors[i]) for i in np.unique(indices)])
 
 
-def compare_labels(data: anndata.AnnData) -> pd.DataFrame:
-    """Return each labelled population, with the label of its nearest labelled one in each other dataset.
-
-    The columns are `dataset`, `label`, `share`, `other_dataset` and `other_label`.
-    """
-    is_labelled = data.obs["label"].notna().to_numpy()
-    own = data.obs.loc[is_labelled, ["dataset", "label", "share"]].astype({"dataset": str, "label": str})
-    positions, tables = (
-        np.asarray(data.obsm["X_atlas"])[is_labelled],
-        [own[:0].assign(other_dataset="", other_label="")],
-    )
-    for name, rows in own.groupby("dataset").indices.items():
-        labels = own["label"].to_numpy()[rows][(positions @ positions[rows].T).argmax(axis=1)]
-        tables.append(own.assign(other_dataset=name, other_label=labels)[own["dataset"] != name])
-    return pd.concat(tables)
-
-
-def _compute_shares(table: pd.DataFrame, rows: list[str], column: str) -> pd.Series:
-    """Return the share of each value of `column` within each group of `rows`."""
-    sums = table.groupby([*rows, column])["share"].sum()
-    return sums / sums.groupby(level=rows).transform("sum")
+def _create_label_tables(label_table: pd.DataFrame, agreement: pd.DataFrame) -> dict[str, _LabelTable]:
+    tables = {
+        str(name): _LabelTable(list(row.dropna().nsmallest(_LISTED_DATASET_COUNT).index), {})
+        for name, row in agreement.iterrows()
+    }
+    columns = ["dataset", "label", "other_dataset"]
+    listed = [(name, other) for name, table in tables.items() for other in table.datasets]
+    is_listed = pd.MultiIndex.from_frame(label_table[["dataset", "other_dataset"]]).isin(listed)
+    rows = pd.concat([label_table.assign(other_dataset=""), label_table[is_listed]])
+    sums = rows.groupby([*columns, "other_label"])["share"].sum()
+    shares = (sums / sums.groupby(level=columns).transform("sum")).sort_values(ascending=False, kind="stable")
+    for name, label, other, other_label, share in (
+        shares.groupby(level=columns).head(_LISTED_LABEL_COUNT).reset_index().itertuples(index=False)
+    ):
+        tables[name].cells.setdefault(label, {}).setdefault(other, []).append((other_label, share))
+    return tables
 
 
-def _summarize_agreement(comparison: pd.DataFrame) -> dict[str, Any]:
-    agreeing = comparison.assign(agreeing=comparison["share"] * (comparison["label"] == comparison["other_label"]))
-    sums = agreeing.groupby(["dataset", "other_dataset"])[["agreeing", "share"]].sum()
-    shares, labels = _compute_shares(comparison, ["dataset", "label"], "other_label"), dict[str, list[_LabelRow]]()
-    for (dataset, label), group in shares.groupby(level=["dataset", "label"]):
-        others = group.droplevel(["dataset", "label"]).sort_values(ascending=False, kind="stable")
-        labels.setdefault(dataset, []).append(_LabelRow(label, list(others.items())[:_LISTED_LABEL_COUNT]))
-    return {"agreement": (sums["agreeing"] / sums["share"]).to_dict(), "labels": labels}
+@dataclass(frozen=True, repr=False)
+class AtlasReport:
+    """The tables of `fedmatch atlas report`. Every share is of a dataset's shared meta-cells."""
+
+    status: AtlasStatus
+    map: anndata.AnnData
+    """The result of `Client.load_atlas_map`."""
+    composition: pd.DataFrame
+    """The share of each label (row) in each dataset (column). NaN if no population has it."""
+    label_table: pd.DataFrame
+    """The `share` of `dataset` with `label` whose nearest labelled population in `other_dataset` has `other_label`."""
+    agreement: pd.DataFrame
+    """The part of each row's labelled share that has the same label in the column's dataset."""
+    outliers: pd.DataFrame
+    """A row for each `dataset` that appears to swap `label` and `other_label`, compared with all others."""
+    withheld: pd.DataFrame
+    """By dataset: the `unlabelled_share`, and the `local_lineages` of which the donor floor shares no cell."""
+
+    def render_html(self) -> str:
+        """Return one page that needs no script and no network."""
+        observations, description = self.map.obs, self.map.uns["atlas_map"]
+        positions = np.asarray(self.map.obsm["X_atlas"]) - np.mean(self.map.obsm["X_atlas"], axis=0)
+        plane = positions @ np.linalg.svd(positions, full_matrices=False)[2][:2].T
+        return render_page(
+            "atlas.html",
+            report=self,
+            status=self.status,
+            warning=description.get("warning"),
+            skipped=json.loads(description["skipped"]),
+            plot_size=_PLOT_SIZE,
+            plots=[_draw_plot(f"By {column}", observations, plane, column) for column in ("label", "dataset")],
+            label_tables=_create_label_tables(self.label_table, self.agreement),
+        )
+
+    def write_html(self, path: str | os.PathLike[str]) -> None:
+        with replace_private_file(Path(path)) as temporary_path:
+            temporary_path.write_text(self.render_html(), encoding="utf-8")
 
 
-def render_atlas_report(status: AtlasStatus, data: anndata.AnnData) -> str:
-    """`data` is the result of `Client.load_atlas_map`."""
-    observations, description = data.obs, data.uns["atlas_map"]
-    positions = np.asarray(data.obsm["X_atlas"]) - np.mean(data.obsm["X_atlas"], axis=0)
-    plane = positions @ np.linalg.svd(positions, full_matrices=False)[2][:2].T
-    composition = observations.groupby(["label", "dataset"], observed=True)["share"].sum()
-    return render_page(
-        "atlas.html",
-        status=status,
-        warning=description.get("warning"),
-        skipped=json.loads(description["skipped"]),
-        datasets=list(observations["dataset"].cat.categories),
-        population_count=data.n_obs,
-        plot_size=_PLOT_SIZE,
-        plots=[_draw_plot(f"By {column}", observations, plane, column) for column in ("label", "dataset")],
-        label_names=list(observations["label"].cat.categories),
-        composition=composition.to_dict(),
-        unlabelled=observations[observations["label"].isna()]
-        .groupby("dataset", observed=True)["share"]
-        .sum()
-        .to_dict(),
-        **_summarize_agreement(compare_labels(data)),
-    )
+def create_atlas_report(
+    status: AtlasStatus, data: anndata.AnnData, lineages: Mapping[str, SiteLineages]
+) -> AtlasReport:
+    """`data` is the result of `Client.load_atlas_map`, and `lineages` are by dataset."""
+    rows = data.obs.astype({"dataset": str, "label": object})
+    unlabelled = rows["share"].where(rows["label"].isna(), 0).groupby(rows["dataset"]).sum()
+    composition = rows.groupby(["label", "dataset"])["share"].sum().unstack().reindex(columns=unlabelled.index)
+    local_lineages = [lineages[name].local if name in lineages else () for name in unlabelled.index]
+    withheld = pd.DataFrame({"unlabelled_share": unlabelled, "local_lineages": local_lineages})
+    return AtlasReport(status, data, composition, *compare_labels(data), withheld)
