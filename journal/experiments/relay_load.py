@@ -8,17 +8,19 @@ import multiprocessing
 import sys
 import tempfile
 import time
+from collections import defaultdict
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
 import uvloop
+from msgspec.structs import replace
 
 from benchmarks.load import draw_site_pairs, execute_runs, get_percentile, plan_runs
 from fedmatch.client import Client
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
-from fedmatch.protocol import instructions, messages
+from fedmatch.protocol import calls, instructions, messages
 from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import advance_outcome, merge_records
 from fedmatch.protocol.spec import SIDES, RoundReport
@@ -34,22 +36,22 @@ UPLOAD_BYTES = int(1e6 * float(sys.argv[2] if len(sys.argv) > 2 else 2.3))
 SITES = [f"{side}-{number}" for number in range(1, 8) for side in SIDES]
 
 
-class Round:
-    def __init__(self, round_index):
-        self.sizes = [UPLOAD_BYTES // 24] * (2 if round_index in (0, 1, ROUND_COUNT - 1) else 1)
-        if round_index == ROUND_COUNT - 1:
-            self.sizes[-1] *= 13
-
-    def compute_step(self, partner_arrays):
-        return bytes(self.sizes.pop(0)), not self.sizes
-
-    def compute_state(self, assignment):
-        return b""
+class Model:
+    def execute_call(self, call):
+        if isinstance(call, calls.FinishRound) and call.is_final:
+            return calls.CallOutput()
+        if not isinstance(call, calls.ContinueRound):
+            self.round_index = call.round_index if isinstance(call, calls.StartRound) else self.round_index + 1
+            self.sizes = [UPLOAD_BYTES // 24] * (2 if self.round_index in (0, 1, ROUND_COUNT - 1) else 1)
+            if self.round_index == ROUND_COUNT - 1:
+                self.sizes[-1] *= 13
+        return calls.CallOutput(bytes(self.sizes.pop(0)), not self.sizes)
 
 
 class Site:
     def __init__(self, side):
         self.side, self.records, self.checkpoints, self.participants = side, {}, {}, {}
+        self.models = defaultdict(Model)
         self.changes = {}
         """The records that each connection has yet to pull."""
 
@@ -82,8 +84,8 @@ class Site:
         match instruction:
             case instructions.StoreRecord(record):
                 return self.store_record(record)
-            case instructions.StartRound():
-                return Round(instruction.round_index)
+            case instructions.Compute(record, call):
+                return self.models[record.run_id].execute_call(call)
             case instructions.WriteCheckpoint(run_id, checkpoint):
                 self.checkpoints.setdefault(run_id, {})[checkpoint.version] = checkpoint
             case instructions.ReadCheckpoint(run_id, version):
@@ -95,10 +97,11 @@ class Site:
     async def handle_message(self, connection, message):
         if isinstance(message, messages.Pull):
             records, self.changes[connection] = tuple(self.changes[connection].values())[-200:], {}
-            return messages.Page(records, messages.Cursor("epoch", time.monotonic_ns()), is_last=True)
+            cursor, partners = messages.Cursor("epoch", time.monotonic_ns()), frozenset(SITES)
+            return messages.Page(records, cursor, is_last=True, membership_version=0, partners=partners)
         if not isinstance(message, messages.RunMessage):
             return None
-        run_id = message.position.run_id if isinstance(message, messages.Step) else message.record.run_id
+        run_id = (getattr(message, "position", None) or message.record).run_id
         if run_id not in self.participants:
             self.participants[run_id] = Participant(message.record, self.side)
         procedure, result = self.participants[run_id].handle_message(message), None
@@ -106,6 +109,8 @@ class Site:
             while True:
                 result = self.execute_instruction(procedure.send(result))
         except StopIteration as stop:
+            if isinstance(stop.value, messages.Opened | messages.Merged):
+                return replace(stop.value, link_levels=dict.fromkeys(self.servers, messages.Level.TRANSITIVE))
             return stop.value
 
 
@@ -121,7 +126,7 @@ async def serve_nodes(directory, names, create_site, create_solver):
         for name in names:
             config = load_node_config(node_directory := get_node_directory(directory, name))
             if name not in SITES:
-                tasks.create_task(ServerLinks(node_directory, config, "", create_solver()).serve_continuously())
+                tasks.create_task(ServerLinks(node_directory, config, create_solver(), None).serve_continuously())
                 continue
             site = create_site(name.split("-")[0])
             site.servers = tuple(server.name for server in config.servers)

@@ -57,6 +57,16 @@ def describe_record(record):
     return description
 
 
+def describe_commits(accept):
+    """Describe the record that an `Accept` implies. Without new commits, it ends with the parent version."""
+    position = accept.position
+    description = {"run": position.run_id, "rounds": position.round_index}
+    if position.round_index:
+        version = accept.commits[-1].version if accept.commits else position.parent_version
+        description["version"] = shorten_digest(version)
+    return description
+
+
 def list_requests(record):
     """Return the researcher's requests that `record` holds."""
     signed = (
@@ -84,6 +94,8 @@ def describe_message(message, include_shapes):
         return  # Its signature is no array, and `record_membership` records its use.
     if isinstance(message, messages.Catalog):
         fields["audit_id"] = compute_short_digest(msgspec.msgpack.encode(message))
+    if isinstance(message, messages.Accept):
+        fields["records"] = [describe_commits(message)]
     for name, value in msgspec.structs.asdict(message).items():
         match value:
             case messages.Position(run_id, round_index, parent_version, step_index):

@@ -201,7 +201,10 @@ class Consortium:
         return [call for peer, *call in self._calls if peer == site]
 
     def _list_round_calls(self, run_id, site):
-        return [call for call in self.list_calls(site) if call[0].get("position", {}).get("run_id") == run_id]
+        def get_run_id(request, reply):
+            return ((reply or {}).get("next_output") or request).get("position", {}).get("run_id")
+
+        return [call for call in self.list_calls(site) if get_run_id(*call) == run_id]
 
     def list_sent_arrays(self, run_id, site=SENDER):
         outputs = (reply.get("next_output") or reply for _, reply in self._list_round_calls(run_id, site))

@@ -379,3 +379,55 @@ def test_server_that_loses_its_ledger_during_a_replay_stores_every_commit_again(
         server.replace_ledger({})
         simulation.execute_step(*simulation.events.pop(0))
         assert get_record(server).commits == checker.reference
+
+
+def test_run_sends_each_commit_once_and_no_step_for_its_start():
+    with submit_run() as (simulation, checker):
+        simulation.sent_requests.clear()
+        drive_until(simulation.servers[0])
+        for site in checker.sites:
+            accepts = list_requests(simulation, site, messages.Accept)
+            assert [request.commits for request in accepts] == [(), checker.reference[:1], checker.reference[1:2]]
+            assert all(request.position.step_index for request in list_requests(simulation, site, messages.Step))
+        assert_reference_result(simulation, checker)
+
+
+def test_site_gets_every_commit_that_only_its_partner_has_reported():
+    """The server and the RNA site lose their ledgers after round 1. The checkpoints stay."""
+    with submit_run() as (simulation, checker):
+        (server,), (protein, rna) = simulation.servers, checker.sites
+        drive_until(server, lambda: len(get_record(protein).commits) == 2)
+        simulation.events.clear()
+        for node in (server, rna):
+            node.stop_process()
+            node.replace_ledger({checker.record.run_id: checker.record})
+        simulation.restart_nodes()
+        simulation.events.clear()
+        simulation.sent_requests.clear()
+        assert drive_until(server).error is None
+        assert [request.commits for request in list_requests(simulation, rna, messages.Accept)] == [
+            checker.reference[:2]
+        ]
+        assert_reference_result(simulation, checker)
+
+
+def test_next_round_is_solved_during_a_commit_but_not_accepted_if_that_fails():
+    with submit_run() as (simulation, checker):
+        (server,), (_, rna) = simulation.servers, checker.sites
+        server.is_disk_full = True
+        simulation.sent_requests.clear()
+        assert drive_until(server).is_ended
+        assert [request.position.round_index for request in list_requests(simulation, rna, messages.Step)] == [1]
+        assert [request.position.round_index for request in list_requests(simulation, rna, messages.Accept)] == [0]
+        assert not any(get_record(node).commits for node in simulation.nodes)
+        server.is_disk_full = False
+        assert_reference_result(simulation, checker)
+
+
+def test_first_step_of_a_run_that_the_partner_refuses_is_not_passed_on():
+    with submit_run() as (simulation, checker):
+        checker.sites[1].rejection_kind = "refused"
+        simulation.sent_requests.clear()
+        drive_until(server := simulation.servers[0])
+        assert get_record(server).outcome.state == "refused"
+        assert {type(request) for *_, request in simulation.sent_requests} == {messages.Open, messages.Merge}

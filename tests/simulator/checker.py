@@ -95,7 +95,7 @@ class RunChecker:
 
     def check_reply(self, site, reply):
         require(PRIVATE_BYTES not in msgspec.msgpack.encode(reply), "promise 5: %s sent a private value", site)
-        output = reply.next_output if isinstance(reply, messages.Accepted) else reply
+        output = reply.next_output if isinstance(reply, messages.Opened | messages.Accepted) else reply
         if isinstance(output, messages.StepOutput):
             is_allowed = site.rejection_kind is None and self.record.request.researcher != FORBIDDEN_RESEARCHER
             require(is_allowed, "promise 5: %s sent arrays against its policy", site)

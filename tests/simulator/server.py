@@ -53,6 +53,9 @@ class Attempt:
                     self.links[side].call_site(self.record.run_id, request, partial(self._add_reply, replies, side))
             case instructions.CallShard(message):
                 self._simulation.schedule_event(self._call_shard, message)
+            case instructions.StartStore(record):
+                self._simulation.schedule_event(self._store_started_record, record)
+                self.resume_driver(None)
             case instructions.StoreRecord(record):
                 self._simulation.schedule_event(self._store_record, record)
             case instructions.ReadClock():
@@ -81,6 +84,10 @@ class Attempt:
             self.end_attempt("unavailable: the solves failed")
         else:
             self.resume_driver(reply)
+
+    def _store_started_record(self, record):
+        if self.server.is_running:
+            self.server.store_records([record])
 
     def _store_record(self, record):
         """A write that has started completes even if the attempt has been cancelled."""

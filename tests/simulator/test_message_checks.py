@@ -19,9 +19,10 @@ def require_no_commit(simulation, reply_type, alter_reply):
 
 def reply_for_another_parent_version(simulation, checker):
     def alter_reply(reply):
-        return replace(reply, position=replace(reply.position, parent_version=OTHER_DIGEST))
+        position = replace(reply.next_output.position, parent_version=OTHER_DIGEST)
+        return replace(reply, next_output=replace(reply.next_output, position=position))
 
-    require_no_commit(simulation, messages.StepOutput, alter_reply)
+    require_no_commit(simulation, messages.Opened, alter_reply)
 
 
 def solve_other_summaries(simulation, checker):
@@ -52,7 +53,7 @@ CASES = [
         "received != expected",
         "replace(received, parent_version=expected.parent_version) != expected",
     ),
-    (solve_other_summaries, driver._compute_round, "if solved.summary_digests", "if False and solved.summary_digests"),
+    (solve_other_summaries, driver._solve_round, "if solved.summary_digests", "if False and solved.summary_digests"),
     (
         repeat_a_step_with_another_input,
         participant.Participant._compute_step,

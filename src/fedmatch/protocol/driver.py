@@ -3,24 +3,39 @@
 Invariants:
 
 - A version is committed only after both sites have acknowledged it; the `StoreRecord` that appends it is the commit.
+- The steps and the solve of the next round overlap with that write. No site learns of a commit, or gets the next
+  assignment, before the write has ended.
 - Every reply must echo the position of its request, so no matching mixes summaries of different rounds.
 - All progress is in the run record and the sites' checkpoints. After any failure the host starts `drive_run` again,
   and because rounds are deterministic, several servers may drive one run at once.
 """
 
 from collections.abc import Mapping
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
 from fedmatch.protocol import messages
-from fedmatch.protocol.instructions import CallShard, CallSites, Procedure, ReadClock, RejectionError, StoreRecord
+from fedmatch.protocol.instructions import (
+    CallShard,
+    CallSites,
+    Procedure,
+    ReadClock,
+    RejectionError,
+    StartStore,
+    StoreRecord,
+)
 from fedmatch.protocol.messages import Position, StepOutput
 from fedmatch.protocol.records import Commit, Outcome, OutcomeStage, RunRecord, TerminalState, propose_outcome
 from fedmatch.protocol.spec import ALGORITHM_VERSION, PARTNER_SIDES, SIDES, Side
 from fedmatch.protocol.versions import compute_version
 
 _Reply = TypeVar("_Reply")
+
+
+class _Solution(NamedTuple):
+    solved: messages.Solved
+    transcripts: dict[Side, list[str]]
 
 
 def drive_run(record: RunRecord, *, is_blocking: bool = False) -> Procedure[RunRecord]:
@@ -63,8 +78,14 @@ def _call_sites(
 
 
 def _open_run(record: RunRecord, is_blocking: bool) -> Procedure[dict[Side, messages.Opened]]:
-    """Blocking requests go to one site after the other, ordered by name, so that full sites cannot deadlock."""
-    request, sides = messages.Open(record, is_blocking), sorted(SIDES, key=record.request.get_site)
+    """Blocking requests go to one site after the other, ordered by name, so that full sites cannot deadlock.
+
+    They start no round, because a site may have to catch up again while they wait.
+    """
+    request, sides = (
+        messages.Open(record, is_blocking, record.is_new and not is_blocking),
+        sorted(SIDES, key=record.request.get_site),
+    )
     opened: dict[Side, messages.Opened] = {}
     for group in [[side] for side in sides] if is_blocking else [sides]:
         opened |= yield from _call_sites(record, dict.fromkeys(group, request), messages.Opened)
@@ -97,12 +118,23 @@ def _compute_rounds(record: RunRecord, opened: Mapping[Side, messages.Opened]) -
     round_index = max(
         (index + 1 for index, commit in enumerate(record.commits) if commit.version in held_versions), default=0
     )
-    outputs: dict[Side, StepOutput] = {}
+    outputs = {} if round_index else _get_next_outputs(opened)
+    stored, commit_counts = record, {side: len(reply.record.commits) for side, reply in opened.items()}
     while not (record.is_complete and round_index == len(record.commits)):
-        record, outputs = yield from _compute_round(record, round_index, outputs)
+        solution = yield from _solve_round(record, round_index, outputs)
+        stored = record = record if record is stored else (yield StoreRecord(record))
         if record.is_stopped:
             return record
+        commit, outputs = yield from _accept_solution(record, solution, commit_counts)
+        del solution
+        commit_counts = dict.fromkeys(SIDES, round_index)
+        # A replay keeps the later commits: a ledger that was lost meanwhile must not get the outcome without them.
+        record = replace(record, commits=(*record.commits[:round_index], commit, *record.commits[round_index + 1 :]))
+        yield StartStore(record)
         round_index += 1
+    record = record if record is stored else (yield StoreRecord(record))
+    if record.is_stopped:
+        return record
     if record.commits[-1].report.failure is None:
         finished = yield from _call_sites(record, dict.fromkeys(SIDES, messages.Finish(record)), messages.Finished)
         if any(reply.version != record.commits[-1].version for reply in finished.values()):
@@ -110,10 +142,12 @@ def _compute_rounds(record: RunRecord, opened: Mapping[Side, messages.Opened]) -
     return record
 
 
-def _compute_round(
-    record: RunRecord, round_index: int, outputs: dict[Side, StepOutput]
-) -> Procedure[tuple[RunRecord, dict[Side, StepOutput]]]:
-    """Compute and commit one round. `outputs` holds step 0 of this round if the last acknowledgements carried it."""
+def _get_next_outputs(replies: Mapping[Side, messages.Opened | messages.Accepted]) -> dict[Side, StepOutput]:
+    return {side: reply.next_output for side, reply in replies.items() if reply.next_output}
+
+
+def _solve_round(record: RunRecord, round_index: int, outputs: dict[Side, StepOutput]) -> Procedure[_Solution]:
+    """`outputs` holds step 0 of this round if the sites' last replies carried it."""
     spec = record.request.spec
     if spec.algorithm_version < ALGORITHM_VERSION:
         raise RejectionError("failed", messages.describe_outdated_run(spec.algorithm_version))
@@ -145,6 +179,18 @@ def _compute_round(
         raise RejectionError("out_of_sync", f"the shard solved other summaries than those of round {round_index}")
     for side in SIDES:
         transcripts[side].append(solved.assignment_digests[side])
+    return _Solution(solved, transcripts)
+
+
+def _accept_solution(
+    record: RunRecord, solution: _Solution, commit_counts: Mapping[Side, int]
+) -> Procedure[tuple[Commit, dict[Side, StepOutput]]]:
+    """Return the commit that both sites acknowledge, and step 0 of the next round.
+
+    `commit_counts` has the number of commits that each site is known to hold.
+    """
+    solved, transcripts = solution
+    position, round_index = solved.position, solved.position.round_index
     commit = Commit(compute_version(round_index, position.parent_version, transcripts, solved.report), solved.report)
     if round_index < len(record.commits) and commit.version != record.commits[round_index].version:
         raise RejectionError("failed", f"the replay of round {round_index} differs from its committed version")
@@ -152,7 +198,7 @@ def _compute_round(
     requests = {
         side: messages.Accept(
             position,
-            record,
+            record.commits[commit_counts[side] : round_index],
             solved.assignments[side],
             partner_summary_digest=transcripts[partner_side][-2],
             partner_assignment_digest=transcripts[partner_side][-1],
@@ -162,10 +208,7 @@ def _compute_round(
     }
     acknowledgements = yield from _call_sites(record, requests, messages.Accepted)
     _check_acknowledgements(commit.version, acknowledgements)
-    # A replay keeps the later commits: a ledger that was lost meanwhile must not get the outcome without them.
-    commits = (*record.commits[:round_index], commit, *record.commits[round_index + 1 :])
-    record = yield StoreRecord(replace(record, commits=commits))
-    return record, {side: reply.next_output for side, reply in acknowledgements.items() if reply.next_output}
+    return commit, _get_next_outputs(acknowledgements)
 
 
 def _check_acknowledgements(version: str, acknowledgements: Mapping[Side, messages.Accepted]) -> None:

@@ -44,6 +44,12 @@ class StoreRecord(Instruction, frozen=True):
 # Server instructions.
 
 
+class StartStore(Instruction, frozen=True):
+    """Start the write of a `StoreRecord` of the same `record`, which follows later and reports its result."""
+
+    record: RunRecord
+
+
 class CallSites(Instruction, frozen=True):
     """Send the messages concurrently. Result: the reply of each side."""
 

@@ -14,7 +14,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedmatch.protocol.atlas import AtlasAlignment, AtlasKey, AtlasProgress, AtlasRecord
-from fedmatch.protocol.records import MAX_ROUND_COUNT, Digest, Name, Outcome, RunId, RunRecord, Signed
+from fedmatch.protocol.records import MAX_ROUND_COUNT, Commit, Digest, Name, Outcome, RunId, RunRecord, Signed
 from fedmatch.protocol.restrictions import (
     Restriction,
     WithdrawalKey,
@@ -110,6 +110,17 @@ class Open(Message, frozen=True):
     record: RunRecord
     is_blocking: bool = False
     """Whether a full site replies once it has capacity, instead of with `busy`."""
+    starts_first_round: bool = False
+    """Whether the reply should carry step 0 of round 0, if the site allows the run and has not computed for it."""
+    partner_serial_number: _SerialNumber | None = None
+    """In hexadecimal, of the partner's certificate, which this site may have revoked."""
+
+
+class StepOutput(Message, frozen=True):
+    position: Position
+    arrays: bytes
+    is_summary: bool
+    digest: Digest
 
 
 class Opened(Message, frozen=True):
@@ -119,6 +130,8 @@ class Opened(Message, frozen=True):
     """Why the site cannot compute for this run now. It can still take part in settling the outcome."""
     link_levels: dict[Name, Level] = {}
     """As in `Merged`."""
+    next_output: StepOutput | None = None
+    """Step 0 of round 0, which the server passes on only if both sites allow the run."""
 
 
 class Close(Message, frozen=True):
@@ -132,21 +145,14 @@ class Step(Message, frozen=True):
     partner_arrays: bytes
     """The partner's output of the previous step; empty in step 0."""
     partner_serial_number: _SerialNumber | None = None
-    """In hexadecimal, of the partner's certificate, which this site may have revoked."""
-
-
-class StepOutput(Message, frozen=True):
-    position: Position
-    arrays: bytes
-    is_summary: bool
-    digest: Digest
 
 
 class Accept(Message, frozen=True):
     """A site's part of the assignment of a round, with everything else that the round's version covers."""
 
     position: Position
-    record: RunRecord
+    commits: Annotated[tuple[Commit, ...], msgspec.Meta(max_length=MAX_ROUND_COUNT)]
+    """Those of the rounds directly before this one that the site may lack: usually one."""
     assignment: bytes
     partner_summary_digest: Digest
     partner_assignment_digest: Digest
@@ -160,7 +166,7 @@ class Accepted(Message, frozen=True):
     position: Position
     version: Digest
     next_output: StepOutput | None
-    """Step 0 of the next round, which the server uses only after it has committed `version`."""
+    """Step 0 of the next round, whose own `Accept` follows only after the server has committed `version`."""
 
 
 class Finish(Message, frozen=True):

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from fedmatch.protocol import calls, instructions, messages
 from fedmatch.protocol.instructions import Checkpoint, Procedure, RejectionError
 from fedmatch.protocol.messages import Position, StepOutput
-from fedmatch.protocol.records import OutcomeStage, RunRecord
+from fedmatch.protocol.records import OutcomeStage, RunRecord, merge_records
 from fedmatch.protocol.spec import PARTNER_SIDES, Side
 from fedmatch.protocol.versions import compute_digest, compute_version
 
@@ -65,9 +65,13 @@ class Participant:
         versions = yield instructions.ListCheckpoints(self.record.run_id)
         try:
             yield instructions.CheckRequest(self.record)
+            output = None
+            if message.starts_first_round and self.record.is_new and not versions:
+                position = Position(self.record.run_id, 0, self.record.get_parent_version(0), 0)
+                output = yield from self._compute_step(messages.Step(position, b""))
         except RejectionError as error:
             return messages.Opened(self.record, versions, messages.Rejected(error.kind, str(error)))
-        return messages.Opened(self.record, versions, None)
+        return messages.Opened(self.record, versions, None, next_output=output)
 
     def _read_checkpoint(self, round_index: int, version: str) -> Procedure[Checkpoint]:
         checkpoint: Checkpoint | None = yield instructions.ReadCheckpoint(self.record.run_id, version)
@@ -120,7 +124,10 @@ class Participant:
         current = self._get_round(position)
         if position.step_index != len(current.outputs) or not current.outputs[-1].is_summary:
             raise RejectionError("out_of_sync", f"{position} does not follow a summary")
-        yield from self._store_record(message.record)
+        if not 0 <= (first_index := position.round_index - len(message.commits)) <= len(self.record.commits):
+            raise RejectionError("out_of_sync", f"the commits before {position} do not follow the stored ones")
+        received = replace(self.record, commits=self.record.commits[:first_index] + message.commits)
+        yield from self._store_record(merge_records(self.record, received))
         self._check_not_stopped()
         own_digests = [output.digest for output in current.outputs] + [compute_digest(message.assignment)]
         partner_digests = [

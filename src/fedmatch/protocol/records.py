@@ -195,6 +195,11 @@ class RunRecord(SignedRun, frozen=True):
         return self.outcome_stage == OutcomeStage.SETTLED
 
     @property
+    def is_new(self) -> bool:
+        """Whether the run has no commit or outcome yet, and may compute."""
+        return not (self.commits or self.outcome or self.is_stopped)
+
+    @property
     def is_complete(self) -> bool:
         """Whether the final round is committed."""
         return bool(self.commits) and self.commits[-1].report.is_final

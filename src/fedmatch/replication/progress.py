@@ -47,9 +47,9 @@ class SiteCopies:
         """That of each site's last pull. The site has stored every change up to it."""
         self._progress = OrderedDict[tuple[str, str], Progress]()
 
-    def add_copy(self, site: str, record: RunRecord) -> None:
-        key, progress = (record.run_id, site), get_record_progress(record)
-        if not self.has_copy(site, record.run_id, progress):
+    def add_copy(self, site: str, run_id: str, progress: Progress) -> None:
+        key = run_id, site
+        if not self.has_copy(site, run_id, progress):
             self._progress[key] = progress
             self._progress.move_to_end(key)
             if len(self._progress) > _MAX_COPY_COUNT:

@@ -12,13 +12,14 @@ from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import instructions, messages
 from fedmatch.protocol.driver import create_close_message, drive_run
 from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.records import RunRecord, merge_records
 from fedmatch.protocol.spec import PARTNER_SIDES, Side
+from fedmatch.replication.progress import Progress
 from fedmatch.replication.verifier import RecordVerifier
-from fedmatch.server.runs import ActiveRun, RunTable
+from fedmatch.server.runs import ActiveRun, PendingWrite, RunTable
 from fedmatch.transport.connection import Connection, RemoteError
 
 _SITE_BYTES = Counter("fedmatch_site_array_bytes", "Bytes of score blocks and summaries received from sites.")
-_Stored = messages.Accepted | messages.Finished
 
 
 class DriverHost:
@@ -37,6 +38,7 @@ class DriverHost:
         self._runs, self._verifier, self._solve_round = runs, verifier, solve_round
         self._opened: dict[str, messages.Opened] = {}
         self._received_round_count = 0
+        self._started_write: tuple[RunRecord, PendingWrite] | None = None
 
     async def drive_run(self) -> None:
         procedure, result = drive_run(self._run.record, is_blocking=self._run.is_open_blocking), None
@@ -70,19 +72,29 @@ class DriverHost:
                     for call in calls.values():
                         call.cancel()
                 for side, request in requests.items():
-                    if isinstance(request, messages.Accept | messages.Finish) and isinstance(replies[side], _Stored):
-                        self._runs.note_site_copy(self._connections[side].peer.name, request.record)
+                    self._note_site_copy(self._connections[side].peer.name, request, replies[side])
                 self._note_opened_sites(replies)
                 return replies
             case instructions.CallShard(message):
                 return await self._solve_round(message)
-            case instructions.StoreRecord(record):
+            case instructions.StartStore(record):
                 if len(record.commits) > max(len(self._run.record.commits), self._received_round_count):
                     self._run.own_round_count = len(record.commits)
+                self._started_write = record, self._runs.start_write(record)
+                return None
+            case instructions.StoreRecord(record):
+                if self._started_write and self._started_write[0] is record:
+                    return merge_records(await self._runs.wait_for_write(self._started_write[1]), self._run.record)
                 return await self._runs.store_record(record)
             case instructions.ReadClock():
                 return time.time()
         raise TypeError(f"a server cannot execute {type(instruction).__name__}")
+
+    def _note_site_copy(self, site: str, request: messages.RunMessage, reply: messages.RunReply) -> None:
+        if isinstance(request, messages.Accept) and isinstance(reply, messages.Accepted):
+            self._runs.note_site_progress(site, request.position.run_id, Progress(request.position.round_index))
+        elif isinstance(request, messages.Finish) and isinstance(reply, messages.Finished):
+            self._runs.note_site_copy(site, request.record)
 
     def _note_opened_sites(self, replies: Mapping[Side, messages.RunReply]) -> None:
         """The driver computes and decides from the merge of both `Opened` records, so they must be a read quorum."""
@@ -97,7 +109,7 @@ class DriverHost:
         connection = self._connections[side]
         if isinstance(request, messages.Open) and request.is_blocking:
             self._run.queue_reason = f"waiting for capacity at site {connection.peer.name}"
-        if isinstance(request, messages.Step | messages.Accept):
+        if isinstance(request, messages.Open | messages.Step | messages.Accept):
             partner = self._connections[PARTNER_SIDES[side]]
             request = replace(request, partner_serial_number=f"{partner.peer_serial_number:x}")
         return asyncio.ensure_future(connection.call(request, self._run.rank))

@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from typing import NamedTuple
 
 from msgspec.structs import replace
 from prometheus_client import Counter, Histogram
@@ -15,7 +16,7 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Cursor
 from fedmatch.protocol.records import OutcomeStage, RunRecord, merge_records
 from fedmatch.replication.ledger import Ledger, LedgerError
-from fedmatch.replication.progress import SiteCopies, get_record_progress
+from fedmatch.replication.progress import Progress, SiteCopies, get_record_progress
 from fedmatch.server.ledger import LedgerWorker, WriteBatch
 from fedmatch.server.shards import SolveContext
 
@@ -26,6 +27,11 @@ _SETTLED_RUNS = Counter("fedmatch_runs_settled", "Runs whose outcome this server
 _RUN_SECONDS = Histogram(
     "fedmatch_run_seconds", "Submit-to-result time of succeeded runs.", buckets=(1, 2, 4, 8, 16, 32, 64, 128, 512)
 )
+
+
+class PendingWrite(NamedTuple):
+    changes: asyncio.Future[_Changes]
+    record_index: int
 
 
 @dataclass
@@ -96,8 +102,11 @@ class RunTable:
         return self._max_sort_time
 
     def note_site_copy(self, site: str, record: RunRecord) -> None:
-        self.site_copies.add_copy(site, record)
-        if (run := self.active.get(record.run_id)) and len(record.commits) >= (run.own_round_count or 0):
+        self.note_site_progress(site, record.run_id, get_record_progress(record))
+
+    def note_site_progress(self, site: str, run_id: str, progress: Progress) -> None:
+        self.site_copies.add_copy(site, run_id, progress)
+        if (run := self.active.get(run_id)) and progress.round_count >= (run.own_round_count or 0):
             run.own_round_count = None
 
     def omit_own_commit(self, record: RunRecord) -> RunRecord:
@@ -130,14 +139,19 @@ class RunTable:
 
     async def store_record(self, record: RunRecord) -> RunRecord:
         """Like `store_records`, but concurrent calls share a flush."""
+        return await self.wait_for_write(self.start_write(record))
+
+    async def wait_for_write(self, write: PendingWrite) -> RunRecord:
+        return (await self.worker.wait_for_result(write.changes))[write.record_index][1]
+
+    def start_write(self, record: RunRecord) -> PendingWrite:
         self.worker.check_not_blocked()
         if self._last_write is None or not self._last_write[0].add_record(record):
             batch = WriteBatch(self.ledger, record)
             self._last_write = batch, self.worker.start_operation(batch.store_records)
             self._last_write[1].add_done_callback(partial(self._finish_write, batch.records))
         batch, write = self._last_write
-        index = len(batch.records) - 1
-        return (await self.worker.wait_for_result(write))[index][1]
+        return PendingWrite(write, len(batch.records) - 1)
 
     async def store_records(
         self, records: Sequence[RunRecord], peer_cursor: tuple[str, Cursor] | None = None

@@ -13,6 +13,7 @@ from fedmatch.pki.credentials import Credentials
 from tests.simulator.cluster import environment
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
+from tests.simulator.method import HashModel
 
 
 @pytest.mark.parametrize("is_server_starting", [False, True])
@@ -57,11 +58,19 @@ def test_revocation_at_one_site_reaches_every_node_and_a_client():
 
 def test_site_sends_nothing_to_a_revoked_partner_before_the_server_has_the_list(monkeypatch):
     monkeypatch.setattr(Credentials, "adopt_revocations", lambda *_: None)
+    run_round, computing_sides = HashModel.run_round, set()
+
+    def record_side(model, *arguments):
+        computing_sides.add(model._dataset.side)
+        return run_round(model, *arguments)
+
+    monkeypatch.setattr(HashModel, "run_round", record_side)
 
     async def execute_schedule(scenario):
         scenario.consortium.revoke_node("protein-1", ["rna-1"])
         status = await scenario.call_client("get_status", await scenario.submit_runs())
         assert (status.rounds, status.reason) == (0, "site rna-1: the certificate of its partner is revoked")
         assert not status.is_terminal
+        assert computing_sides == {"protein"}
 
     simulate_scenario(execute_schedule, 1)

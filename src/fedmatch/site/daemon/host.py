@@ -114,7 +114,7 @@ class SiteHost:
         """Run the state machine on `message` and return the reply, authorized for `server`."""
         self.replays.extend_offer(context.participant.record.run_id)
         try:
-            if not isinstance(message, messages.Step):
+            if not isinstance(message, messages.Step | messages.Accept):
                 self.verifier.verify_record(message.record, self.site)
                 if self._is_removal_refused(message.record):  # A reply would confirm the removal.
                     raise SignatureError("the certificate that has signed the run's removal is revoked")
@@ -130,7 +130,8 @@ class SiteHost:
                     with self.disk_timer.track_operation():
                         self._discard_files_of_ended_run(context.participant.record.run_id)
             with self.disk_timer.track_operation():
-                if not isinstance(message, messages.Open | messages.Merge):
+                has_arrays = isinstance(reply, messages.Opened) and reply.next_output is not None
+                if has_arrays or not isinstance(message, messages.Open | messages.Merge):
                     self._check_not_removed(context.participant.record.run_id)
                 return self.egress.authorize_message(reply, server, context.participant.record)
         except RejectionError as error:
@@ -194,7 +195,7 @@ class SiteHost:
         self._check_not_removed(record.run_id)
         self._check_researcher(record)
         self.registry.authorize_run(record.request)
-        if not (record.commits or record.outcome or record.is_stopped):
+        if record.is_new:
             self._admit_run(record)
         self._get_selection(record)
 
@@ -213,7 +214,7 @@ class SiteHost:
         if isinstance(message, messages.Accept) and message.position.round_index == 0:
             metrics = message.report.metrics
         else:
-            commits = record.commits or (message.record.commits if isinstance(message, messages.Accept) else ())
+            commits = record.commits or (message.commits if isinstance(message, messages.Accept) else ())
             metrics = commits[0].report.metrics if commits else {}
         if "is_inconclusive" in metrics and not self.registry.accepts_inconclusive_run(record.request):
             # A refusal pauses a run with a commit, and cannot end one of which the partner holds a checkpoint.

@@ -111,7 +111,7 @@ class RunQueue:
     ) -> _OpenRun | messages.Rejected:
         if not is_granted:
             return messages.Rejected("busy", f"{self.admission.run_count} runs are open")
-        run_id = message.position.run_id if isinstance(message, messages.Step) else message.record.run_id
+        run_id = (message.position if isinstance(message, messages.Step | messages.Accept) else message.record).run_id
         if isinstance(message, messages.Open | messages.Merge):
             if self._host.site not in message.record.request.sites:
                 return messages.Rejected("unavailable", f"this site does not take part in run {run_id}")

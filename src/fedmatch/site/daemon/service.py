@@ -221,6 +221,29 @@ class _Site:
             replace(reply, link_levels=link_levels) if isinstance(reply, messages.Opened | messages.Merged) else reply
         )
 
+    def _may_start_round(self, link: ServerLink, message: messages.Open) -> bool:
+        """Apply the checks that otherwise lie between `Opened` and the first step."""
+        if self._host.site not in message.record.request.sites or message.partner_serial_number is None:
+            return False
+        is_partner_revoked = self._host.verifier.is_revoked(int(message.partner_serial_number, 16))
+        return not (
+            is_partner_revoked or _reject_outdated_server(link) or self._reject_superseded_dataset(message.record)
+        )
+
+    async def _open_run(
+        self, link: ServerLink, message: messages.Open, catch_up_rejection: messages.Rejected | None
+    ) -> messages.SiteToServer:
+        if message.starts_first_round and (catch_up_rejection or not self._may_start_round(link, message)):
+            message = replace(message, starts_first_round=False)
+        reply = await self._queue.handle_message(link.connection, message)
+        if not isinstance(reply, messages.Opened):
+            return reply
+        if reply.rejection:  # A refusal ends the run, so the policy behind it must be known to be current.
+            is_premature = catch_up_rejection and reply.rejection.kind == "refused"
+            return replace(reply, rejection=catch_up_rejection) if is_premature else reply
+        rejection = _reject_outdated_server(link) or catch_up_rejection or self._reject_superseded_dataset(reply.record)
+        return replace(reply, rejection=rejection, next_output=None) if rejection else reply
+
     async def _create_reply(self, link: ServerLink, message: messages.ServerToSite) -> messages.SiteToServer | None:
         rejection = self._catch_up.find_rejection() if get_message_rule(message).requires_catch_up else None
         match message:
@@ -229,14 +252,7 @@ class _Site:
                 if message.rejection is not None:
                     self._is_changed.set()
             case messages.Open():
-                reply = await self._queue.handle_message(link.connection, message)
-                if not isinstance(reply, messages.Opened):
-                    return reply
-                if reply.rejection:  # A refusal ends the run, so the policy behind it must be known to be current.
-                    is_premature = rejection and reply.rejection.kind == "refused"
-                    return replace(reply, rejection=rejection) if is_premature else reply
-                rejection = _reject_outdated_server(link) or rejection or self._reject_superseded_dataset(reply.record)
-                return replace(reply, rejection=rejection)
+                return await self._open_run(link, message, rejection)
             case _ if rejection:
                 return self._host.egress.authorize_message(rejection, link.name)
             case messages.GetReleaseKey() | messages.ComputeRelease() | messages.Release():

@@ -51,6 +51,9 @@ class Egress:
         match rule.audit_kind:
             case "arrays":
                 self._audit_arrays(outgoing, server, record)
+            case "opening":
+                self._audit_refusal(outgoing, server, record)
+                self._audit_arrays(outgoing, server, record)
             case "release":
                 outgoing = self._encrypt_release(outgoing, server, record)
             case "refusal":
@@ -152,9 +155,9 @@ class Egress:
         self._append_entry("refusal", reason.encode(), content, server, "researchers", **fields)
 
     def _audit_arrays(
-        self, message: messages.StepOutput | messages.Accepted, server: str, record: RunRecord | None
+        self, message: messages.StepOutput | messages.Opened | messages.Accepted, server: str, record: RunRecord | None
     ) -> None:
-        if (output := message.next_output if isinstance(message, messages.Accepted) else message) is None:
+        if (output := message if isinstance(message, messages.StepOutput) else message.next_output) is None:
             return
         if record is None or record.run_id != output.position.run_id:
             raise ValueError(f"arrays of run {output.position.run_id} need that run's record")

@@ -8,7 +8,7 @@ from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.governance.atlas_releases import PlainPopulations, PlainSummary
 
-AuditKind = Literal["arrays", "release", "refusal", "catalog", "alignment", "populations"]
+AuditKind = Literal["arrays", "opening", "release", "refusal", "catalog", "alignment", "populations"]
 """What a message can hold that derives from a dataset. It selects the policy check and the audit entry."""
 
 
@@ -47,7 +47,7 @@ _REQUEST = MessageRule(False)
 MESSAGE_RULES: dict[type, MessageRule] = {
     # Rounds.
     messages.Open: _DATA_REQUEST,
-    messages.Opened: _REFUSAL,
+    messages.Opened: _ARRAYS._replace(audit_kind="opening"),
     messages.Step: _DATA_REQUEST,
     messages.StepOutput: _ARRAYS,
     messages.Accept: _DATA_REQUEST,
