@@ -1,21 +1,31 @@
-"""Merges a run's record with those of its sites. Every read and write asks them anew: a heartbeat is no reply."""
+"""Merges a run's record with those of its sites. Only the replies to requests that follow the researcher's count."""
 
 import asyncio
 import time
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
-from functools import reduce
+from functools import partial, reduce
 from typing import NamedTuple
 
 from fedmatch.errors import FedmatchError
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import OutcomeStage, RunRecord, merge_records
-from fedmatch.replication.quorum import is_read_quorum, is_write_quorum
+from fedmatch.replication.quorum import is_read_quorum, is_report_quorum, is_write_quorum
 from fedmatch.replication.verifier import RecordVerifier
+from fedmatch.server.runs import ActiveRun
 from fedmatch.server.scheduler import Scheduler
 
 _MIN_WAIT_SECONDS = 1.0
 """How long an exchange waits for a site that the quorum does not need."""
+
+
+class OwnState(NamedTuple):
+    """How far this server had caught up on a run at a monotonic `time`."""
+
+    time: float
+    epoch: str
+    level: messages.Level
+    pulled_sites: frozenset[str]
 
 
 class Exchange(NamedTuple):
@@ -55,30 +65,64 @@ class RecordExchanger:
         self, record: RunRecord, is_sufficient: Callable[[Exchange], bool], deadline: float
     ) -> Exchange:
         """Merge `record`, which this server has stored, with the sites' records, and write the result back to them."""
-        catch_up, sites = self._catch_up, record.request.sites
-        # Taken first: a pull that ends later may have added something to the record.
-        epoch, own_level, pulled_sites = catch_up.epoch, catch_up.get_level(record), catch_up.history.peers
+        own_state = self.get_own_state(record)  # Taken first: a pull that ends later may have added to the record.
         record, rejections = await self._runs.read_record(record.run_id) or record, dict[str, str]()
-
-        def create_exchange(replies: Mapping[str, messages.Merged]) -> Exchange:
-            merged = reduce(merge_records, (reply.record for reply in replies.values()), record)
-            links = {site: catch_up.get_link_levels(site, reply) for site, reply in replies.items()}
-            # The RNA site is not told when its copied outcome is settled, so it cannot speak for that alone.
-            is_uncertain = len(replies) < len(sites) and merged.outcome_stage == OutcomeStage.COPIED
-            levels = {} if is_uncertain else {site: min(links[site].values()) for site in replies}
-            links[self._server] = {site: messages.Level(site in pulled_sites) for site in sites}
-            missing = {node: tuple(sorted(peer for peer in links[node] if not links[node][peer])) for node in links}
-            missing = {node: peers for node, peers in missing.items() if peers}
-            return Exchange(merged, frozenset(links), levels | {self._server: own_level}, missing, rejections, epoch)
-
+        create_exchange = partial(self._create_exchange, own_state, record, rejections)
         replies = await self._call_sites(
-            rejections, sites, record, lambda found: is_sufficient(create_exchange(found)), deadline
+            rejections, record.request.sites, record, lambda found: is_sufficient(create_exchange(found)), deadline
         )
         exchange = create_exchange(replies)
         outdated_sites = [site for site, reply in replies.items() if reply.record != exchange.record]
         await self._call_sites(rejections, outdated_sites, exchange.record, lambda _: True, deadline)
-        catch_up.check_epoch(epoch)
+        self._catch_up.check_epoch(own_state.epoch)
         return exchange
+
+    async def reuse_replies(self, run: ActiveRun, own_state: OwnState, deadline: float) -> Exchange | None:
+        """Return the exchange by which the driver has settled `run`, if it has followed `own_state` and is a quorum."""
+        record, sites = run.record, run.record.request.sites
+        replies = {site: r.merged for site, r in run.outcome_replies.items() if r.request_time > own_state.time}
+        if not record.is_settled or len(replies) < len(sites):
+            return None
+        exchange = self._create_exchange(own_state, record, {}, replies)
+        if exchange.record != record or not self.has_read_quorum(exchange):
+            return None
+        current_sites = {site for site in sites if replies[site].record == record}
+        outdated_sites = [site for site in sites if site not in current_sites]
+        if is_report_quorum({self._server, *current_sites}, sites, self._members.placement.get_holders(record.run_id)):
+            self._start_calls(exchange.rejections, outdated_sites, record)
+        else:
+            await self._call_sites(exchange.rejections, outdated_sites, record, lambda _: True, deadline)
+        self._catch_up.check_epoch(own_state.epoch)
+        return exchange
+
+    def get_own_state(self, record: RunRecord) -> OwnState:
+        catch_up = self._catch_up
+        return OwnState(time.monotonic(), catch_up.epoch, catch_up.get_level(record), catch_up.history.peers)
+
+    def _create_exchange(
+        self, own_state: OwnState, record: RunRecord, rejections: dict[str, str], replies: Mapping[str, messages.Merged]
+    ) -> Exchange:
+        sites = record.request.sites
+        merged = reduce(merge_records, (reply.record for reply in replies.values()), record)
+        links = {site: self._catch_up.get_link_levels(site, reply) for site, reply in replies.items()}
+        # The RNA site is not told when its copied outcome is settled, so it cannot speak for that alone.
+        is_uncertain = len(replies) < len(sites) and merged.outcome_stage == OutcomeStage.COPIED
+        levels = {} if is_uncertain else {site: min(links[site].values()) for site in replies}
+        levels[self._server] = own_state.level
+        links[self._server] = {site: messages.Level(site in own_state.pulled_sites) for site in sites}
+        missing = {node: tuple(sorted(peer for peer in links[node] if not links[node][peer])) for node in links}
+        missing = {node: peers for node, peers in missing.items() if peers}
+        return Exchange(merged, frozenset(links), levels, missing, rejections, own_state.epoch)
+
+    def _start_calls(
+        self, rejections: dict[str, str], sites: Iterable[str], record: RunRecord
+    ) -> dict[str, asyncio.Task[messages.Merged | None]]:
+        responsive_sites = filter(self._sites.is_responsive, sites)
+        calls = {site: asyncio.create_task(self._store_at_site(rejections, site, record)) for site in responsive_sites}
+        for call in calls.values():
+            self._calls.add(call)
+            call.add_done_callback(self._calls.discard)
+        return calls
 
     async def _call_sites(
         self,
@@ -91,11 +135,7 @@ class RecordExchanger:
         def list_replies() -> dict[str, messages.Merged]:
             return {site: reply for site, call in calls.items() if call.done() and (reply := call.result())}
 
-        responsive_sites = filter(self._sites.is_responsive, sites)
-        calls = {site: asyncio.create_task(self._store_at_site(rejections, site, record)) for site in responsive_sites}
-        for call in calls.values():
-            self._calls.add(call)
-            call.add_done_callback(self._calls.discard)
+        calls = self._start_calls(rejections, sites, record)
         pending = (await asyncio.wait(calls.values(), timeout=_MIN_WAIT_SECONDS))[1] if calls else set()
         while pending and not is_sufficient(list_replies()) and (seconds := deadline - time.monotonic()) > 0:
             _, pending = await asyncio.wait(pending, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)

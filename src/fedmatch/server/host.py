@@ -16,7 +16,7 @@ from fedmatch.protocol.records import RunRecord, merge_records
 from fedmatch.protocol.spec import PARTNER_SIDES, Side
 from fedmatch.replication.progress import Progress
 from fedmatch.replication.verifier import RecordVerifier
-from fedmatch.server.runs import ActiveRun, PendingWrite, RunTable
+from fedmatch.server.runs import ActiveRun, PendingWrite, RunTable, SiteReply
 from fedmatch.transport.connection import Connection, RemoteError
 
 _SITE_BYTES = Counter("fedmatch_site_array_bytes", "Bytes of score blocks and summaries received from sites.")
@@ -65,6 +65,7 @@ class DriverHost:
     async def _execute_instruction(self, instruction: instructions.Instruction) -> Any:
         match instruction:
             case instructions.CallSites(requests):
+                request_time = time.monotonic()
                 calls = {side: self._call_site(side, request) for side, request in requests.items()}
                 try:
                     replies = {side: await self._receive_reply(side, call) for side, call in calls.items()}
@@ -72,7 +73,10 @@ class DriverHost:
                     for call in calls.values():
                         call.cancel()
                 for side, request in requests.items():
-                    self._note_site_copy(self._connections[side].peer.name, request, replies[side])
+                    site, reply = self._connections[side].peer.name, replies[side]
+                    self._note_site_copy(site, request, reply)
+                    if isinstance(reply, messages.Merged):
+                        self._run.outcome_replies[site] = SiteReply(request_time, reply)
                 self._note_opened_sites(replies)
                 return replies
             case instructions.CallShard(message):

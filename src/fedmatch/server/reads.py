@@ -13,12 +13,20 @@ from fedmatch.protocol.records import RunRecord
 from fedmatch.replication.quorum import describe_missing_pulls
 from fedmatch.server.exchanges import Exchange, RecordExchanger
 from fedmatch.server.responses import UnconfirmedAbsenceError
+from fedmatch.server.runs import ActiveRun
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.status import get_run_status
-from fedmatch.server.visibility import (
-    find_hiding_site,
-)
+from fedmatch.server.visibility import find_hiding_site
 from fedmatch.server.waits import CATCH_UP_SECONDS, POLL_SECONDS, PULL_SECONDS, SITE_REPLY_SECONDS, wait_until
+
+
+async def _wait_for_progress(run: ActiveRun, request: api.GetStatus) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(request.wait_seconds):
+            while not run.record.is_settled:
+                if request.known_rounds is not None and len(run.record.commits) > request.known_rounds:
+                    break
+                await (run.is_settled if request.known_rounds is None else run.progress).wait()
 
 
 class RunReader:
@@ -28,8 +36,13 @@ class RunReader:
         self._exchanger = exchanger
 
     async def read_status(self, researcher: str, request: api.GetStatus, deadline: float) -> api.StatusReply:
-        record = await self._wait_for_progress(researcher, request)
-        return await self.get_status(await self.read_record(record, deadline + request.wait_seconds))
+        record, exchange = await self.find_record(researcher, request.run_id), None
+        run, deadline = self._runs.active.get(request.run_id), deadline + request.wait_seconds
+        if run is not None and self._sites.select_owner(record) == self._scheduler.name:
+            own_state = self._exchanger.get_own_state(record)
+            await _wait_for_progress(run, request)
+            record, exchange = run.record, await self._exchanger.reuse_replies(run, own_state, deadline)
+        return await self.get_status(exchange or await self.read_record(record, deadline))
 
     async def resume_run(self, researcher: str, run_id: str, deadline: float) -> api.StatusReply:
         record = await self.find_record(researcher, run_id)
@@ -85,19 +98,6 @@ class RunReader:
         if site := find_hiding_site(self._sites.catalogs, researcher, record.request):
             name = f"site {site}" if researcher == record.request.researcher else "one of its sites"
             raise PolicyError(f"run {record.run_id} is hidden: the policy of {name} does not list {researcher} for it")
-
-    async def _wait_for_progress(self, researcher: str, request: api.GetStatus) -> RunRecord:
-        record = await self.find_record(researcher, request.run_id)
-        run = self._runs.active.get(request.run_id)
-        if run is None or self._sites.select_owner(record) != self._scheduler.name:
-            return record
-        with suppress(TimeoutError):
-            async with asyncio.timeout(request.wait_seconds):
-                while not run.record.is_settled:
-                    if request.known_rounds is not None and len(run.record.commits) > request.known_rounds:
-                        break
-                    await (run.is_settled if request.known_rounds is None else run.progress).wait()
-        return run.record
 
     async def read_record(self, record: RunRecord, deadline: float) -> Exchange:
         """Merge the sites' records. Nodes that have just connected get a moment to reach their levels."""

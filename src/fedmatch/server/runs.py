@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from prometheus_client import Counter, Histogram
 
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.protocol.messages import Cursor
+from fedmatch.protocol.messages import Cursor, Merged
 from fedmatch.protocol.records import OutcomeStage, RunRecord, merge_records
 from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.replication.progress import Progress, SiteCopies, get_record_progress
@@ -32,6 +32,12 @@ _RUN_SECONDS = Histogram(
 class PendingWrite(NamedTuple):
     changes: asyncio.Future[_Changes]
     record_index: int
+
+
+class SiteReply(NamedTuple):
+    request_time: float
+    """The monotonic time before the request was sent."""
+    merged: Merged
 
 
 @dataclass
@@ -61,6 +67,8 @@ class ActiveRun:
     """Whether attempts have failed for lack of a read quorum, which a server at level 2 may have."""
     own_round_count: int | None = None
     """The length of the commits after the last one that this process has made, until a site is known to hold it."""
+    outcome_replies: dict[str, SiteReply] = field(default_factory=dict)
+    """Each site's last reply to the driver while that settled the outcome."""
     solve_context: SolveContext = field(init=False)
     progress: asyncio.Event = field(default_factory=asyncio.Event)
     """Set, and replaced, when the record changes."""
