@@ -80,7 +80,7 @@ class Placement:
         return [servers for group in self.get_groups(key) if (servers := group & self.live_servers)]
 
     def get_holders(self, key: str) -> Group:
-        return frozenset.union(*self.get_groups(key)) & self.live_servers
+        return frozenset.union(*self.get_groups(key)) & self.live_servers if self.is_partitioned else self.live_servers
 
     @cached_property
     def distinct_groups(self) -> frozenset[tuple[Group, ...]]:

@@ -165,7 +165,7 @@ class RunRecord(SignedRun, frozen=True):
 
     def __post_init__(self) -> None:
         decode_run_request(self.signed_request.body)
-        if any(notice.run_id != self.run_id for notice in self.notices):
+        if self.signed_notices and any(notice.run_id != self.run_id for notice in self.notices):
             raise ValueError(f"the record of run {self.run_id} has a notice of another run")
         if (self.outcome is None) != (self.outcome_stage == OutcomeStage.NONE):
             raise ValueError(f"outcome {self.outcome} does not fit outcome_stage {self.outcome_stage.name}")
@@ -263,7 +263,7 @@ def decode_run_request(body: bytes) -> tuple[str, RunRequest]:
 
 def merge_records(stored: RunRecord | None, received: RunRecord) -> RunRecord:
     """Return a record with everything that `stored` and `received` know; on a tie, `stored` wins."""
-    if stored is None:
+    if stored is None or stored is received:
         return received
     if stored.run_id != received.run_id:
         raise ValueError(f"cannot merge the records of runs {stored.run_id} and {received.run_id}")
@@ -298,6 +298,8 @@ def _rank_outcome(record: RunRecord) -> tuple[object, ...]:
 
 
 def _merge_notices(stored: tuple[Signed, ...], received: tuple[Signed, ...]) -> tuple[Signed, ...]:
+    if not (stored or received):
+        return ()
     notices = {signed.body: signed for signed in (*received, *stored)}
     for signed in received:
         if notices[signed.body] != signed and signed.is_consistent and not notices[signed.body].is_consistent:
@@ -307,6 +309,8 @@ def _merge_notices(stored: tuple[Signed, ...], received: tuple[Signed, ...]) -> 
 
 def _merge_deliveries(stored: tuple[Delivery, ...], received: tuple[Delivery, ...]) -> tuple[Delivery, ...]:
     """Keep the latest delivery of each request."""
+    if not (stored or received):
+        return ()
     deliveries = {(item.receiver, item.kind, item.digest): item for item in sorted((*stored, *received))}
     return tuple(deliveries.values())[:MAX_DELIVERY_COUNT]
 

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 from fedmatch.protocol.records import RunRecord
 from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.storage.timer import OperationTimer
+from fedmatch.transport.events import wait_for_event
 
 _BLOCKED_SECONDS = 2.5
 """Below a client's timeout, so that the client gets the cause and tries the next server."""
@@ -80,9 +81,8 @@ class LedgerWorker:
         """
         is_applied = asyncio.Event()  # After a timeout, `future` can be done although its callbacks have not run.
         future.add_done_callback(lambda _: is_applied.set())
-        while not is_applied.is_set():
-            if not (await asyncio.wait([future], timeout=_POLL_SECONDS))[0]:
-                self.check_not_blocked()
+        while not await wait_for_event(is_applied, _POLL_SECONDS):
+            self.check_not_blocked()
         return future.result()
 
     async def call(self, operation: Callable[..., _Result], *arguments: Any) -> _Result:

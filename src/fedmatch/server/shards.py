@@ -192,12 +192,23 @@ class ShardPool:
 
     def _select_lead(self, failed_shards: set[str]) -> Shard | None:
         """A solve queues behind that of another server only at a home shard, or if this server has no other one."""
+        for shard in self.shards.values():  # The usual case, without ranking all shards.
+            is_idle = not (shard.is_busy or shard.is_busy_elsewhere or shard.health.is_suspended)
+            if is_idle and shard.is_home and shard.name not in failed_shards and shard.is_responsive:
+                return shard
         shards = self._list_best_shards(failed_shards)
         free_shards = (shard for shard in shards if not shard.is_busy and shard.is_responsive)
-        shard = min(free_shards, key=lambda shard: (shard.is_busy_elsewhere, not shard.is_home), default=None)
-        if shard and shard.is_busy_elsewhere and not shard.is_home and any(other.is_busy for other in shards):
+        lead = min(free_shards, key=lambda shard: (shard.is_busy_elsewhere, not shard.is_home), default=None)
+        if lead and lead.is_busy_elsewhere and not lead.is_home and any(other.is_busy for other in shards):
             return None
-        return shard
+        return lead
+
+    def _sort_waiters(self) -> list[_Attempt]:
+        if len(researchers := {waiter.context.researcher for waiter in self._waiters}) == 1:
+            return self._waiters
+        lead_counts = Counter(shard.researcher for shard in self.shards.values())
+        ranks = {name: (lead_counts[name], self._dispatch_times.get(name, 0.0)) for name in researchers}
+        return sorted(self._waiters, key=lambda waiter: ranks[waiter.context.researcher])
 
     def dispatch_waiters(self) -> None:
         """Give each idle shard to the first waiting solve of the researcher who occupies the fewest shards.
@@ -205,10 +216,7 @@ class ShardPool:
         Researchers who occupy equally many take turns.
         """
         while self._waiters and not all(shard.is_busy for shard in self.shards.values()):
-            lead_counts = Counter(shard.researcher for shard in self.shards.values())
-            researchers = {waiter.context.researcher for waiter in self._waiters}
-            ranks = {name: (lead_counts[name], self._dispatch_times.get(name, 0.0)) for name in researchers}
-            for attempt in sorted(self._waiters, key=lambda waiter: ranks[waiter.context.researcher]):
+            for attempt in self._sort_waiters():
                 if not attempt.assignment.done() and (lead := self._select_lead(attempt.failed_shards)):
                     self._waiters.remove(attempt)
                     attempt.lead = lead
