@@ -185,11 +185,16 @@ def test_no_summary_averages_fewer_cells_than_the_floor(cluster, runs, name):
 
 
 def test_run_below_a_raised_floor_is_refused_before_any_array_leaves(cluster, runs):
+    """The partner, whose own policy allows the run, sends the server its lineages as it opens it, and nothing else."""
     assert [status.state for status in runs.refused] == ["refused", "refused"]
     assert f"at least {10 * FLOOR} cells" in runs.refused[0].reason
-    for name in SITES:
+    run_ids = {status.run_id for status in runs.refused}
+    for name, expected_names in (("rna-1", set()), ("protein-1", {"lineage_header"})):
         outputs = list_sent_arrays(cluster.nodes[name], "StepOutput", "arrays")
-        assert not {message["position"]["run_id"] for message, _ in outputs} & {s.run_id for s in runs.refused}
+        sent = [arrays for message, arrays in outputs if message["position"]["run_id"] in run_ids]
+        assert set().union(*sent) == expected_names
+    requests = map(msgspec.msgpack.decode, read_payloads(cluster.nodes["server-1"]))
+    assert not {request["position"]["run_id"] for request in requests if "position" in request} & run_ids
 
 
 def test_no_coordinator_file_holds_a_slot_or_a_score(cluster, coordinator_files):

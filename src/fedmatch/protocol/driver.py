@@ -127,7 +127,7 @@ def _compute_rounds(record: RunRecord, opened: Mapping[Side, messages.Opened]) -
             return record
         commit, outputs = yield from _accept_solution(record, solution, commit_counts)
         del solution
-        commit_counts = dict.fromkeys(SIDES, round_index)
+        commit_counts = {side: max(count, round_index) for side, count in commit_counts.items()}
         # A replay keeps the later commits: a ledger that was lost meanwhile must not get the outcome without them.
         record = replace(record, commits=(*record.commits[:round_index], commit, *record.commits[round_index + 1 :]))
         yield StartStore(record)

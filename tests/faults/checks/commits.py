@@ -18,16 +18,20 @@ def check_commits_are_acknowledged(history):
 
 def check_servers_commit_after_both_acknowledgements(history):
     """The same promise without clocks: a server announces only what it was told, in its own order of events."""
-    acknowledging_sites, learned_commits = defaultdict(set), set()
+    acknowledging_sites, learned_commits, learned_counts = defaultdict(set), set(), defaultdict(int)
     for process in history.list_processes("server"):
         for event in process.events:
             commits = [(process.node, *c) for record in event.get("records", ()) for c in list_commits(record)]
             if event["event"] == "receive":
                 learned_commits.update(commits)
+                for node, run_id, round_index, _ in commits:
+                    learned_counts[node, run_id] = max(learned_counts[node, run_id], round_index)
                 if event["type"] == "Accepted":
                     acknowledging_sites[process.node, event["run"], event["round"], event["version"]].add(event["peer"])
             else:
                 for commit in set(commits) - learned_commits:
+                    if event["type"] == "Accept" and commit[2] < learned_counts[commit[:2]]:
+                        continue  # A replay: the commit was in a received record, of which only the last is recorded.
                     if acknowledging_sites[commit] != set(history.get_sites(commit[1])):
                         yield f"{commit} was announced after acknowledgements from {acknowledging_sites[commit]} only"
 
