@@ -192,7 +192,7 @@ def test_a_quadrant_without_its_t_cells_leaves_those_of_the_partner_unmatched(ti
 
 
 UNLABELLED_T_CELLS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the region keeps 1,315 unlabelled cells whose markers call them T"
+    strict=True, raises=AssertionError, reason="a false declaration: the region keeps 1,315 unlabelled T cells"
 )
 REGION_AS_TYPES = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a region that is given as types leaves half of the tumour unmatched"
@@ -228,7 +228,7 @@ def test_a_region_without_labelled_or_unlabelled_t_cells_leaves_those_of_the_par
     assert get_matched_share(run, "rna", rna.labels == "B") > 0.9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="spillover selects more than traces of the T meta-cells")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a false declaration: spillover stands for the T cells")
 def test_a_group_of_donors_without_its_rare_t_cells_leaves_those_of_the_partner_unmatched(tissues, carcinoma):
     protein, rna = carcinoma
     donors = tissues.read_donors("mibi_dcis", "protein")[protein.dataset.cell_order]

@@ -98,6 +98,7 @@ def write_open_policy(
         linkable_features=(WILDCARD, BUILT_IN_LINKS),
         released_labels=(WILDCARD,),
         cell_columns=cell_columns,
+        region_columns=(WILDCARD,),
         released_genes=(WILDCARD,),
         released_gene_profiles=(WILDCARD,),
         released_marker_profiles=(WILDCARD,),

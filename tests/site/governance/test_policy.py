@@ -1,8 +1,9 @@
 import pytest
+from msgspec.structs import replace
 
 from fedmatch.errors import InputError, PolicyError
 from fedmatch.protocol.records import RunRequest
-from fedmatch.protocol.spec import Link, Parameters, Spec
+from fedmatch.protocol.spec import CellFilter, Link, Parameters, Spec
 from fedmatch.site.governance.policy import load_policy, write_policy
 
 HEADER = 'researchers = ["ada"]\npartners = ["*"]\ndatasets = ["*"]\nreleased_genes = ["GNLY"]\n'
@@ -50,6 +51,19 @@ def test_catalog_lists_only_features_that_a_link_may_use(parse_policy):
     rules = parse_policy('format_version = 2\nlinkable_features = ["*", "built-in"]').get_rules("blood")
     assert rules.select_linkable_features("rna", ["XIST", "CD3E", "GNLY"]) == ("CD3E", "GNLY")
     assert rules.select_linkable_features("protein", ["XIST", "CD3"]) == ("XIST", "CD3")
+
+
+def test_a_filter_is_a_region_only_on_a_column_that_the_steward_declares(parse_policy):
+    def check_filter(column, is_region):
+        request = create_request()
+        spec = replace(request.spec, protein_where=CellFilter(column, ("a",), is_region))
+        policy.check_run(replace(request, spec=spec), "north", "tumours")
+
+    policy = parse_policy('linkable_features = ["*"]\nreleased_labels = ["*"]\nregion_columns = ["zone"]')
+    check_filter("zone", is_region=True)
+    check_filter("cell_type", is_region=False)
+    with pytest.raises(PolicyError, match=r"column cell_type in region_columns.* --protein-where"):
+        check_filter("cell_type", is_region=True)
 
 
 def test_dataset_table_replaces_the_defaults_for_that_dataset_only(parse_policy, tmp_path):

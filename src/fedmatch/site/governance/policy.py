@@ -45,6 +45,10 @@ released_labels = []
 # tumour cells. Others are refused if the donor predicts their values. The floors still apply to each label, but the
 # labels of a listed column can show which donors a meta-cell has. Never list a diagnosis or another fact about donors.
 cell_columns = []
+# Those of released_labels that a run may use as a region. Each value must denote a part of the tissue or of the cohort
+# with all its cells. Never list a column that depends on a cell's type: the partner's cells of an omitted type would be
+# matched to other types.
+region_columns = []
 # Genes whose pooled means may be released to the partner of a succeeded run.
 released_genes = []
 # Genes, and markers, that the partner of a succeeded run may get all at once, as their means in up to 64 populations.
@@ -90,6 +94,8 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The annotation columns that a label transfer may release and that a run may filter on."""
     cell_columns: tuple[str, ...] = ()
     """The columns that describe cells by the steward's declaration, so they are not tested for describing donors."""
+    region_columns: tuple[str, ...] = ()
+    """The columns whose values omit no cell type by the steward's declaration, so a filter may denote a region."""
     released_genes: tuple[str, ...] = ()
     released_gene_profiles: tuple[str, ...] = ()
     released_marker_profiles: tuple[str, ...] = ()
@@ -107,6 +113,11 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         side = request.get_side(site)
         if cell_filter := request.spec.get_filter(side):
             check_allowed(self.released_labels, cell_filter.column, "a filter on column")
+            if cell_filter.is_region and not is_allowed(self.region_columns, cell_filter.column):
+                raise PolicyError(
+                    f"the policy does not list column {cell_filter.column} in region_columns, so its values may denote "
+                    f"cell types; filter with --{side}-where, or ask the steward to declare it"
+                )
         for link in request.spec.links:
             for feature in link.get_features(side):
                 if not self._is_freely_linkable(side, feature):
