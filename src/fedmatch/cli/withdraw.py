@@ -121,7 +121,6 @@ def _check_datasets(layout: "SiteLayout", person: "DonorId", is_dry_run: bool) -
 
     After it, a lost dataset could not be prepared again, and the other donors' results would be lost with it.
     """
-    from fedmatch.site.commands.prepare import restore_dataset
     from fedmatch.site.donors.registry import read_registry
     from fedmatch.site.governance.erasure import is_dataset_lost
     from fedmatch.site.governance.withdrawal_scope import find_scope
@@ -137,6 +136,8 @@ def _check_datasets(layout: "SiteLayout", person: "DonorId", is_dry_run: bool) -
     for version in () if is_dry_run else scope.versions:
         with suppress(FedmatchError, OSError):
             if is_dataset_lost(get_dataset_directories(layout, version.digest)):
+                from fedmatch.site.commands.prepare import restore_dataset  # The readers take a second to import.
+
                 restore_dataset(layout, find_version(layout, version.name, version.digest), thread_count=count_cores())
 
 
