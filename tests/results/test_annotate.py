@@ -7,6 +7,7 @@ import pytest
 
 import fedmatch
 from fedmatch.errors import InputError
+from fedmatch.numerics.embedding import DIMENSION_COUNT
 from fedmatch.releases.imputation import create_landmarks, impute_genes, sum_landmarks
 from fedmatch.results import lookup
 from fedmatch.results.annotate import copy_fields
@@ -71,7 +72,7 @@ def test_unknown_or_repeated_names_change_nothing(result_path, cell_names, cause
 
 
 def test_imputation_averages_within_a_population_and_keeps_missing_values():
-    embedding = np.repeat(np.array([[1, 0], [-1, 0]], np.float32), 4, axis=0)
+    embedding = np.repeat(np.float32([[1], [-1]]) * np.eye(1, DIMENSION_COUNT, dtype=np.float32), 4, axis=0)
     pair_values = np.array([[1, np.nan], [3, np.nan], [8, 5]], np.float16)
     pairs = np.array([0, 0, 1, 1, 2, 2, 2, -1])
     landmarks = create_landmarks(pairs[:-1], np.repeat(np.arange(4), 2)[:-1], embedding[:-1], 4)
