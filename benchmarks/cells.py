@@ -26,11 +26,13 @@ from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.synthetic.sites import SyntheticSite
 from fedmatch.synthetic.truth import TYPE_NAMES, get_links
+from fedmatch.synthetic.writer import write_site
+from fedmatch.system import count_cores
 from fedmatch.transport.config import NodeConfig
 
 _GIB = 2**30
-_PARTNER_CELL_COUNT = 200_000
 _POLL_SECONDS = 0.05
 _ANNOTATE_SCRIPT = """
 import sys, anndata, fedmatch, pandas
@@ -38,6 +40,14 @@ from fedmatch.storage.hdf5 import open_hdf5_file
 with open_hdf5_file(sys.argv[1]) as file:
     data = anndata.AnnData(obs=pandas.DataFrame(index=file["obs/_index"].asstr()[:100_000:10]))
 fedmatch.annotate(data, *sys.argv[2:], offline=True)
+"""
+_MATCH_SCRIPT = """
+import resource, sys, anndata, fedmatch, psutil
+objects = [anndata.read_h5ad(path, backed="r") for path in sys.argv[2:]]
+object_bytes = psutil.Process().memory_info().rss + 160 * sum(data.n_obs for data in objects)  # With their results.
+resource.setrlimit(resource.RLIMIT_DATA, (int(sys.argv[1]) + object_bytes, resource.RLIM_INFINITY))
+fedmatch.match(*objects, transfer_labels="label", protein_donor_column="donor", rna_donor_column="donor")
+print("objects", object_bytes)
 """
 _WITHDRAW_SCRIPT = """
 import sys, time
@@ -102,9 +112,12 @@ class Table:
         self.add_row(name, core_seconds, time.monotonic() - start, int(max(sizes)))
 
 
+def describe_pair(arguments: argparse.Namespace) -> dict[str, SyntheticSite]:
+    return describe_sites([arguments.cells if side == arguments.side else arguments.partner_cells for side in SIDES])
+
+
 def create_cluster(arguments: argparse.Namespace) -> LocalCluster:
-    counts = [arguments.cells if side == arguments.side else _PARTNER_CELL_COUNT for side in SIDES]
-    sites, source_directory = describe_sites(counts), arguments.directory / "prepared"
+    sites, source_directory = describe_pair(arguments), arguments.directory / "prepared"
     if not (source_directory / MANIFEST_NAME).exists():
         LocalCluster.create(source_directory, list(sites), 1, 0, NodeConfig())
     prepare_sites(LocalCluster(source_directory), sites, metacell_count=60_000)
@@ -188,20 +201,27 @@ def measure_withdrawal(table: Table, site: Path) -> None:
         table.add_row(f"Of that, each of {len(seconds)} runs", mean_seconds, mean_seconds, 0)
 
 
-def main() -> bool:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--directory", type=Path, required=True, help="needs about 1.2 GB for a million cells")
-    parser.add_argument("--cells", type=int, default=3_000_000)
-    parser.add_argument("--side", choices=SIDES, default="protein")
-    parser.add_argument("--memory-gib", type=float, default=3, help="the limit of each process")
-    parser.add_argument("--runs", type=int, default=4, help="stored runs, at least 2")
-    parser.add_argument("--operations", nargs="*", choices=OPERATIONS, default=OPERATIONS)
-    parser.add_argument("--keep-donors", action="store_true", help="skip the withdrawal")
-    arguments, table = parser.parse_args(), Table()
+def measure_match(table: Table, arguments: argparse.Namespace) -> None:
+    """The limit of `fedmatch.match` is raised by the size of the caller's objects, and its memory is given without."""
+    paths, limit = [arguments.directory / f"{side}.h5ad" for side in SIDES], int(arguments.memory_gib * _GIB)
+    arguments.directory.mkdir(exist_ok=True)
+    for path, site in zip(paths, describe_pair(arguments).values(), strict=True):
+        if not path.exists():
+            write_site(site, path, thread_count=count_cores())
+    output = table.measure_command("fedmatch.match", "-c", _MATCH_SCRIPT, limit, *paths)
+    if row := table.rows["fedmatch.match"]:
+        print(f"| Of that, beyond the objects | | | {row['gib'] - int(output.split()[-1]) / _GIB:.2f} |")
+    resource.setrlimit(resource.RLIMIT_DATA, (limit, resource.RLIM_INFINITY))
+    options = ["--transfer-label", "label", "--output", arguments.directory / "matched", "--force"]
+    for side, path in zip(SIDES, paths, strict=True):
+        options += f"--{side}", path, f"--{side}-donor-column", "donor"
+    table.measure_command("fedmatch match, its own process", "-m", "fedmatch", "match", *options)
+
+
+def measure_site(table: Table, arguments: argparse.Namespace) -> None:
     cluster = create_cluster(arguments)
     site = get_node_directory(cluster.directory, f"{arguments.side}-1")
     resource.setrlimit(resource.RLIMIT_DATA, (int(arguments.memory_gib * _GIB), resource.RLIM_INFINITY))
-    print(f"| {arguments.cells:,} {arguments.side} cells | Core-s | Wall s | GiB |\n|---|---|---|---|")
     start_cluster(cluster)
     try:
         run_ids = measure_serving_site(table, cluster, arguments)
@@ -214,7 +234,23 @@ def main() -> bool:
         measure_backup(table, site, arguments.directory)
     if not arguments.keep_donors:
         measure_withdrawal(table, site)
-    print(json.dumps({"run_ids": run_ids, "core_s": {name: row.get("core_s") for name, row in table.rows.items()}}))
+
+
+def main() -> bool:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--directory", type=Path, required=True, help="needs about 1.2 GB for a million cells")
+    parser.add_argument("--cells", type=int, default=3_000_000)
+    parser.add_argument("--partner-cells", type=int, default=200_000)
+    parser.add_argument("--side", choices=SIDES, default="protein")
+    parser.add_argument("--memory-gib", type=float, default=3, help="the limit of each process")
+    parser.add_argument("--runs", type=int, default=4, help="stored runs, at least 2")
+    parser.add_argument("--operations", nargs="*", choices=OPERATIONS, default=OPERATIONS)
+    parser.add_argument("--keep-donors", action="store_true", help="skip the withdrawal")
+    parser.add_argument("--match", action="store_true", help="measure only `match`, from files and from objects")
+    arguments, table = parser.parse_args(), Table()
+    print(f"| {arguments.cells:,} {arguments.side} cells | Core-s | Wall s | GiB |\n|---|---|---|---|")
+    (measure_match if arguments.match else measure_site)(table, arguments)
+    print(json.dumps({name: row.get("core_s") for name, row in table.rows.items()}))
     return not all(table.rows.values())
 
 
