@@ -49,6 +49,7 @@ class SourceNames(NamedTuple):
     """The label columns that exist, and in which enough cells share a value for a release."""
     filter_values: frozenset[str]
     """The values of the filter's column, if it exists."""
+    cell_count: int
 
 
 def read_source_names(
@@ -75,7 +76,8 @@ def read_source_names(
             and (source.read_column(column).value_counts() >= options.min_metacell_size).any()
         )
         values = source.read_column(filter_column).categories if filter_column in source.column_names else ()
-        return SourceNames(source.feature_names, source.column_names, shared_labels, frozenset(map(str, values)))
+        filter_values = frozenset(map(str, values))
+        return SourceNames(source.feature_names, source.column_names, shared_labels, filter_values, source.cell_count)
 
 
 def _list_links(markers: Sequence[str], marker_genes: dict[str, tuple[str, ...]]) -> dict[str, tuple[str, ...]]:

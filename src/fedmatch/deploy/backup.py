@@ -51,6 +51,7 @@ from fedmatch.site.storage.stores import repair_site_files
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
 from fedmatch.storage.continuity import invalidate_ctime_marker
 from fedmatch.storage.files import LOCK_FILE_NAME, create_directory, replace_file, sync_path, write_file
+from fedmatch.storage.limits import check_disk_space
 from fedmatch.storage.temporary import create_temporary_directory, replace_private_file
 from fedmatch.transport.config import CONFIG_FILE, load_node_config, write_node_config
 
@@ -159,6 +160,15 @@ def _add_site_files(
     return mirrored_paths
 
 
+def _measure_site_files(layout: SiteLayout, omitted_paths: frozenset[str]) -> int:
+    """Return the bytes of the data directory's files. The mirror adds only those that differ."""
+    byte_count = 0
+    for path in set(_list_files(layout.data_directory)) - omitted_paths:
+        with suppress(OSError):
+            byte_count += (layout.data_directory / path).stat().st_size
+    return byte_count
+
+
 def _check_output_path(path: Path, layout: SiteLayout, role: Role) -> None:
     if path.is_dir() or not path.parent.is_dir():
         raise InputError(f"the output {path} must be a file in an existing directory")
@@ -210,6 +220,7 @@ def write_backup(directory: Path, output_path: Path, *, includes_cells: bool = F
             stack.enter_context(lock_datasets(layout))
             with suppress(FedmatchError, OSError):  # Without a catalog, which is among the losses, nothing is omitted.
                 cells = select_cells(layout, includes_cells)
+            check_disk_space({output_path.parent: _measure_site_files(layout, cells.omitted_paths)}, "the backup")
         path = stack.enter_context(
             replace_output_file(layout, output_path) if is_site else replace_private_file(output_path)
         )
@@ -285,6 +296,8 @@ def restore_backup(
         targets = _list_targets(archive, manifest, layout)
         if not _is_repetition(directory, marker):
             _check_directories(archive, layout, manifest)
+        sizes = {path: archive.getinfo(member).file_size for member, path in targets if not path.exists()}
+        check_disk_space(sizes, "the restore")
         verify_members(archive, manifest)
         create_directory(directory)
         write_file(marker_path, marker)

@@ -15,7 +15,7 @@ from fedmatch.arrays import Arrays, encode_arrays
 from fedmatch.datasets.composition import LineageCount
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.deploy.inputs import check_declarations, check_names, register_inputs
+from fedmatch.deploy.inputs import check_declarations, check_match_space, check_names, register_inputs
 from fedmatch.deploy.nodes import RESEARCHER_NAME
 from fedmatch.errors import RunError
 from fedmatch.links.resolve import resolve_links
@@ -141,9 +141,10 @@ def match_in_process(
     report_warning: Callable[[str], None],
 ) -> MatchOutput:
     """Prepare both files in `scratch_directory`, match them and apply the releases. The output refers to no file."""
-    options, label_senders, _ = check_names(
+    options, label_senders, names = check_names(
         paths, options, links, label_columns, imputed_genes, filters, accept_conflicting_links
     )
+    check_match_space(names, scratch_directory)
     layouts = {side: SiteLayout(scratch_directory / side, NodeConfig(mirror_directory="mirror")) for side in SIDES}
     for layout in layouts.values():
         create_directory(layout.directory)

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -13,9 +14,15 @@ from fedmatch.links.resolve import resolve_links
 from fedmatch.protocol.spec import MIN_LINK_COUNT, SIDES, CellFilter, Side
 from fedmatch.site.storage.catalog import Registration, ReportProgress
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.storage.limits import check_disk_space
 from fedmatch.system import count_cores, release_free_memory
 
+if TYPE_CHECKING:
+    from fedmatch.datasets.inspection import SourceNames
+
 _MAX_LISTED_VALUE_COUNT = 40
+_MIN_SITE_CELL_BYTES, _MIN_EXPORT_CELL_BYTES = 300, 190
+"""Of a temporary site with both copies of its cells and dataset, and of an h5ad file."""
 
 
 def check_names(
@@ -26,10 +33,10 @@ def check_names(
     imputed_genes: tuple[str, ...],
     filters: Mapping[Side, CellFilter | None],
     accept_conflicting_links: bool,
-) -> tuple[dict[Side, PrepareOptions], list[tuple[Side, str]], set[str]]:
+) -> tuple[dict[Side, PrepareOptions], list[tuple[Side, str]], dict[Side, "SourceNames"]]:
     """Check all names before the long preparation.
 
-    Returns `options` with the linked genes kept linkable, each label column with its side, and all columns.
+    Returns `options` with the linked genes kept linkable, each label column with its side, and the names.
     """
     from fedmatch.datasets.inspection import read_source_names
     from fedmatch.releases.genes import find_gene_indices
@@ -67,7 +74,15 @@ def check_names(
         )
     linked_genes = tuple(sorted({gene for link in resolved.links for gene in link.genes}))
     options = {**options, "rna": msgspec.structs.replace(options["rna"], extra_genes=linked_genes)}
-    return options, label_senders, {column for side in SIDES for column in names[side].columns}
+    return options, label_senders, names
+
+
+def check_match_space(names: Mapping[Side, "SourceNames"], scratch_directory: Path, output: Path | None = None) -> None:
+    """Refuse before the first preparation what would fail at the second one, or at the export to `output`."""
+    cell_count = sum(item.cell_count for item in names.values())
+    sizes = {scratch_directory: _MIN_SITE_CELL_BYTES * cell_count}
+    sizes |= {output: _MIN_EXPORT_CELL_BYTES * cell_count} if output else {}
+    check_disk_space(sizes, f"matching {cell_count:,} cells, with temporary files under TMPDIR,")
 
 
 def _register_input(

@@ -13,7 +13,7 @@ from fedmatch.client import Client, RunPlan, Where, create_filter, create_parame
 from fedmatch.datasets.composition import LineageCount
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.vocabulary import is_acquisition_name
-from fedmatch.deploy.inputs import check_declarations, check_names, register_inputs
+from fedmatch.deploy.inputs import check_declarations, check_match_space, check_names, register_inputs
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory, write_open_policy
 from fedmatch.errors import InputError, RunError, UnavailableError
@@ -74,14 +74,16 @@ def match_files(
         try:
             # These start while the files are prepared. Further shards start later, from numba's cache.
             cluster.start_processes(["server-1", "shard-1", *SIDES])
-            options, label_senders, all_columns = check_names(
+            options, label_senders, names = check_names(
                 paths, options, requested, label_columns, imputed_genes, filters, accept_conflicting_links
             )
+            check_match_space(names, scratch_directory, output_directory)
             layouts = {side: load_layout(get_node_directory(cluster.directory, side)) for side in SIDES}
             for side in SIDES:  # Nothing leaves the custodian, so no donors are needed, and a column may describe them.
                 write_open_policy(layouts[side].directory, options[side].min_metacell_donors, (WILDCARD,))
             columns = {*label_columns, *(item.column for item in filters.values() if item)}
-            columns.update(filter(is_acquisition_name, all_columns))  # The reports separate the fields of view.
+            for item in names.values():  # The reports separate the fields of view.
+                columns.update(filter(is_acquisition_name, item.columns))
             registrations = register_inputs(layouts, paths, options, columns, report_progress)
             datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
             lineage_counts = check_declarations(registrations, datasets, report_warning)
