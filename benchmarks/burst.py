@@ -14,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -31,6 +32,7 @@ from benchmarks.load import (
 )
 from benchmarks.scoring import MIN_ACCURACY, ResultScorer
 from benchmarks.sites import add_size_arguments, draw_sites
+from benchmarks.slow_flushes import delay_flushes
 from benchmarks.wide_area import limit_link
 from fedmatch.cli.options import parse_sample_size
 from fedmatch.cli.progress import show_progress
@@ -63,6 +65,7 @@ def parse_arguments(description: str) -> argparse.Namespace:
     parser.add_argument("--sample-size", type=parse_sample_size, default=DEFAULT_SAMPLE_SIZE)
     parser.add_argument("--seed", type=int, nargs="+", default=DEFAULT_SEEDS, help="one burst of site pairs for each")
     parser.add_argument("--wide-area", action="store_true", help="give each site 100 Mbit/s and 40 ms round trips")
+    parser.add_argument("--flush-delay", type=float, default=0.0, help="seconds added to the busiest site's flushes")
     return parser.parse_args()
 
 
@@ -133,12 +136,16 @@ def plan_burst(
     cluster: LocalCluster, seed: int, arguments: argparse.Namespace
 ) -> tuple[Client, list[tuple[str, str]], list[RunPlan]]:
     """Restart the cluster, and return a client, the site pairs and their plans. The single runs come first."""
+    sites = cluster.list_names("site")
+    pairs = draw_site_pairs(sites[0::2], sites[1::2], SINGLE_RUN_COUNT + arguments.runs, seed)
+    ((busiest_site, _),) = Counter(site for pair in pairs[SINGLE_RUN_COUNT:] for site in pair).most_common(1)
+    for site in sites:
+        delay_flushes(cluster, site, arguments.flush_delay * (site == busiest_site))
     cluster.stop_processes()
     start_cluster(cluster)
     if arguments.active_shards:
         cluster.stop_processes(cluster.list_names("shard")[arguments.active_shards :])
-    client, sites = Client(cluster.directory), cluster.list_names("site")
-    pairs = draw_site_pairs(sites[0::2], sites[1::2], SINGLE_RUN_COUNT + arguments.runs, seed)
+    client = Client(cluster.directory)
     plans = plan_runs(client, pairs, 1000 * seed, arguments.sample_size, links=get_links())
     return client, pairs, plans
 

@@ -27,7 +27,7 @@ from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.system import count_cores
 
-PHASES = ("submit", "admission", "rounds", "final solve", "result", "outcome")
+PHASES = ("submit", "admission", "rounds", "final solve and result", "outcome")
 _CLIENT_NAME = "client"
 
 
@@ -49,7 +49,7 @@ class RunTimeline:
 
 
 def read_site_times(cluster: LocalCluster, site: str, records: Sequence[RunRecord]) -> dict[str, tuple[float, ...]]:
-    """Return by run id when `site` sent its first and last message, and wrote the final checkpoint and the result."""
+    """Return by run id when `site` sent its first and last message, and wrote the result."""
     layout = load_layout(get_node_directory(cluster.directory, site))
     storage, message_times = RunStorage(layout), defaultdict[str | None, list[float]](list)
     for entry in read_audit_entries(layout):
@@ -59,9 +59,6 @@ def read_site_times(cluster: LocalCluster, site: str, records: Sequence[RunRecor
         record.run_id: (
             min(message_times[record.run_id]),
             max(message_times[record.run_id]),
-            max(
-                (root / record.run_id / record.commits[-1].version).stat().st_mtime for root in storage.checkpoint_roots
-            ),
             max(path.stat().st_mtime for path in storage.result_store.get_paths(record.run_id)),
         )
         for record in records

@@ -18,7 +18,7 @@ def create_run(sites: tuple[str, str], *end_seconds: float) -> RunTimeline:
 
 
 RUNS = [
-    create_run(("p1", f"r{index % 2}") if index > 2 else ("p2", "r2"), 0.1, 0.2, index - 0.5, index - 0.2, index, index)
+    create_run(("p1", f"r{index % 2}") if index > 2 else ("p2", "r2"), 0.1, 0.2, index - 0.5, index, index)
     for index in range(1, 11)
 ]
 """Run `index` ends after `index` seconds. Site p1 has the last 8 runs."""
@@ -36,11 +36,11 @@ def test_bound_is_the_larger_of_cpu_time_per_core_and_one_run(cpu_seconds, singl
 def test_phase_rows_have_completion_times_and_mean_durations():
     lines = format_phases(RUNS, RUNS[:1])
     assert "|rounds|4.50|8.50|9.50|4.80|9.30|0.30|" in lines
-    assert "|final solve|4.80|8.80|9.80|0.30|0.30|0.30|" in lines
+    assert "|final solve and result|5.00|9.00|10.00|0.50|0.50|0.50|" in lines
 
 
 def test_late_submit_reply_gives_no_negative_duration():
-    assert create_run(("p1", "r1"), 2, 1, 3, 4, 5, 6).phase_seconds.tolist() == [2, 0, 1, 1, 1, 1]
+    assert create_run(("p1", "r1"), 2, 1, 3, 4, 5).phase_seconds.tolist() == [2, 0, 1, 1, 1]
 
 
 def test_tail_lists_the_runs_after_90_percent_with_their_site_load():

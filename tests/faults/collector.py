@@ -13,18 +13,19 @@ import re
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 
 from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.pki.signatures import read_identity
-from fedmatch.replication.ledger import Ledger
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.log_segments import LogSegments
+from fedmatch.site.storage.records import list_site_records
 from tests.faults.file_datasets import CORRECTION_PREFIX, DONOR_PREFIX
 from tests.faults.record import RecordWriter, compute_short_digest, shorten_digest
 from tests.faults.recorder import get_audit_id
@@ -93,6 +94,7 @@ def collect_audit_log(directory, writer):
 def collect_inventory(directory, writer):
     """Record what the site lists and what its disks hold. The site must be idle."""
     layout, paths = load_layout(directory), list_data_files(directory)
+    paths += [f"log/{run_id}" for run_id in LogSegments(layout).list_checkpoint_run_ids()]
     writer.write_event(
         "inventory",
         site=read_identity(directory).name,
@@ -149,12 +151,10 @@ class ExportCollector:
 
     def collect_exports(self):
         """Give up when no run has been exported or added for the timeout."""
-        data_directory, known_run_ids, errors = load_layout(self._options.directory).data_directory, set(), {}
+        layout, known_run_ids, errors = load_layout(self._options.directory), set(), {}
         while not self._is_expired() and (errors or time.monotonic() < self._change_time + _QUIET_SECONDS):
-            with suppress(UnavailableError), closing(Ledger(data_directory, is_owner=False)) as ledger:
-                with ledger._open_transaction() as database:
-                    rows = database.execute("SELECT run_id FROM runs WHERE NOT is_removed").fetchall()
-                for record in ledger.read_records([run_id for (run_id,) in rows]):
+            with suppress(UnavailableError):
+                for record in list_site_records(layout):
                     if record.run_id not in known_run_ids:
                         known_run_ids.add(record.run_id)
                         errors[record.run_id], self._change_time = "not tried", time.monotonic()

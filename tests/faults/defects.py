@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import os
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -82,18 +83,31 @@ def skip_result_flushes():
     os.fsync = flush_other_file
 
 
+def skip_mirror_log_flushes():
+    """Flush only the log's copy in the data directory."""
+    flush_file = os.fdatasync
+
+    def flush_other_file(descriptor):
+        if not Path(f"/proc/self/fd/{descriptor}").readlink().match("mirror/log/*"):
+            flush_file(descriptor)
+
+    os.fdatasync = flush_other_file
+
+
 def ignore_full_volumes():
-    """Treat a checkpoint, result or release as stored after ENOSPC."""
+    """Treat an entry of the log, a result or release as stored after ENOSPC."""
+    from fedmatch.site.state import log
     from fedmatch.site.storage import content
 
-    def write_unless_full(*arguments):
+    def write_unless_full(write, *arguments):
         try:
-            write_file(*arguments)
+            write(*arguments)
         except OSError as error:
             if error.errno != errno.ENOSPC:
                 raise
 
-    write_file, content.write_file = content.write_file, write_unless_full
+    content.write_file = partial(write_unless_full, content.write_file)
+    log.write_at_offset = partial(write_unless_full, log.write_at_offset)
 
 
 def encode_cell_indices():
@@ -120,6 +134,7 @@ DEFECTS = {
     "trust-disks": (trust_disks, ("server", "site")),
     "trust-one-server": (trust_one_server, ("site",)),
     "skip-result-flushes": (skip_result_flushes, ("site",)),
+    "skip-mirror-log-flushes": (skip_mirror_log_flushes, ("site",)),
     "ignore-full-volumes": (ignore_full_volumes, ("site",)),
     "encode-cell-indices": (encode_cell_indices, ("site",)),
 }

@@ -1,5 +1,6 @@
 """Backups, losses and corruption of a node's disks."""
 
+import io
 import itertools
 import re
 import shutil
@@ -8,6 +9,7 @@ from contextlib import suppress
 
 from fedmatch.deploy.local import LOG_NAME
 from fedmatch.replication.ledger import LEDGER_FILE_NAME
+from fedmatch.site.storage.log_segments import CheckpointEntry, iterate_frames
 from fedmatch.storage.continuity import write_ctime_marker
 from fedmatch.transport.membership import MEMBERSHIP_FILE
 from tests.faults.recorder import MARKER_FILE_NAME
@@ -137,6 +139,19 @@ def damage_run_files(node, damage_file, generator):
             with suppress(FileNotFoundError):
                 times[path] = path.stat().st_mtime
     _damage_files(sorted(times, key=times.get)[-60:], damage_file, generator, 0.6)
+    for path in sorted(node.directory.glob("*/log/*.wal")):
+        with suppress(FileNotFoundError):
+            _damage_logged_checkpoints(path, damage_file, generator)
+
+
+def _damage_logged_checkpoints(path, damage_file, generator):
+    """The other entries stay, because the loss of both copies of an audit entry is beyond the fault model."""
+    with path.open("r+b") as file:
+        for frame in iterate_frames(path.stem, file.read()):
+            if frame.entry_type is CheckpointEntry and generator.random() < 0.6:
+                damage_file(body := io.BytesIO(frame.body), len(frame.body), generator)
+                file.seek(frame.body_offset)
+                file.write(body.getvalue().ljust(len(frame.body), b"\0"))
 
 
 def damage_datasets(node, generator):

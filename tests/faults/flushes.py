@@ -1,9 +1,11 @@
-"""Tracks which results and releases a site's process has written without flushing them."""
+"""Tracks which results, releases and entries of its log a site's process has flushed."""
 
 import os
 import threading
 from collections import defaultdict
 from pathlib import Path
+
+from fedmatch.site.storage.log_segments import iterate_frames
 
 _DIRECTORY_NAMES = frozenset({"results", "releases"})
 
@@ -45,3 +47,44 @@ class FlushTracker:
         """Return the copies of the file `name`, such as results/RUN, that this process wrote and never made durable."""
         with self._lock:
             return sorted(str(path) for path in self._written_paths - self._durable_paths if path.match(name))
+
+
+class LogTracker:
+    """An entry is durable once a flush has followed its write, and the directory entry of its segment is flushed too.
+
+    `describe_entry` returns the key under which an entry is counted.
+    """
+
+    def __init__(self, describe_entry):
+        self._describe_entry, self._lock = describe_entry, threading.Lock()
+        self._unflushed_writes, self._flushed_paths, self._linked_paths = defaultdict(list), defaultdict(set), set()
+
+    def write_at_offset(self, write, descriptor, data, offset):
+        byte_count = write(descriptor, data, offset)
+        if (path := Path(f"/proc/self/fd/{descriptor}").readlink()).suffix == ".wal":
+            with self._lock:
+                self._unflushed_writes[path].append((descriptor, data[:byte_count]))
+        return byte_count
+
+    def flush_file(self, flush, descriptor, path):
+        """Call `flush`. A write counts only for its own descriptor, which alone is sure to report its failure."""
+        segment_paths = set(path.glob("*.wal")) if path.name == "log" else set()
+        with self._lock:
+            writes = self._unflushed_writes.pop(path, [])
+            if other_writes := [write for write in writes if write[0] != descriptor]:
+                self._unflushed_writes[path] = other_writes
+        flush(descriptor)
+        frames = (frame for key, data in writes if key == descriptor for frame in iterate_frames(path.stem, data))
+        keys = [self._describe_entry(entry) for frame in frames if (entry := frame.decode_entry())]
+        with self._lock:
+            self._linked_paths |= segment_paths
+            for key in keys:
+                self._flushed_paths[key].add(path)
+
+    def count_durable_copies(self, key):
+        with self._lock:
+            return len({path.parent for path in self._flushed_paths[key] & self._linked_paths})
+
+    def forget_entry(self, key):
+        with self._lock:
+            del self._flushed_paths[key]

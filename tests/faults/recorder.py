@@ -12,7 +12,6 @@ import shutil
 import sqlite3
 import sys
 import tempfile
-from collections import defaultdict
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -25,16 +24,24 @@ from fedmatch.arrays import decode_arrays
 from fedmatch.cli.main import main as run_fedmatch
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
-from fedmatch.protocol.records import RunCommand, RunRecord
+from fedmatch.protocol.records import RunCommand, RunRecord, merge_records
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.protocol.spec import RoundReport
 from fedmatch.releases.kinds import KINDS
 from fedmatch.replication.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
+from fedmatch.site.storage.log_segments import (
+    AuditLineEntry,
+    CheckpointEntry,
+    RecordEntry,
+    iterate_frames,
+    merge_entries,
+)
+from fedmatch.site.storage.records import needs_mirror
 from fedmatch.storage.files import create_directory, write_file
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.connection import Connection
 from fedmatch.transport.membership import MembershipStore
-from tests.faults.flushes import FlushTracker
+from tests.faults.flushes import FlushTracker, LogTracker
 from tests.faults.network import use_relays
 from tests.faults.record import RecordWriter, compute_short_digest, shorten_digest
 
@@ -133,15 +140,24 @@ def get_audit_id(kind, digest):
     return kind if kind in KINDS else shorten_digest(digest)
 
 
+def describe_entry(entry):
+    """Return what identifies an entry of a site's log."""
+    match entry:
+        case AuditLineEntry(_, line):
+            fields = msgspec.json.decode(line)
+            return "audit", fields["server"], fields["run_id"], get_audit_id(fields["kind"], fields["digest"])
+        case CheckpointEntry(run_id, checkpoint):
+            return "checkpoint", run_id, checkpoint.version
+    return compute_short_digest(msgspec.msgpack.encode(entry))
+
+
 class Recorder:
     def __init__(self, directory, payload_file):
         identity, config = read_identity(directory), load_node_config(directory)
         data_directory = directory / config.data_directory
         self.role, self._is_site, self._payload_file = identity.role, identity.role == "site", payload_file
         self._call_ids = itertools.count(1)
-        self._synced_files, self._durable_names = {}, set()
-        self._audit_offsets, self._flushed_audit_directories = {}, defaultdict(set)
-        self._synchronous_level, self._flushes = None, FlushTracker()
+        self._synchronous_level, self._flushes, self._log = None, FlushTracker(), LogTracker(describe_entry)
         self.writer = RecordWriter(
             identity.name, identity.role, deadline_seconds=config.round_deadline_seconds, **_read_disk(data_directory)
         )
@@ -160,11 +176,12 @@ class Recorder:
             self.writer.write_event("withdrawals-pull", site=connection.peer.name)
         for fields in describe_message(message, self._is_site and event == "send"):
             if fields["type"] == "Accepted" and event == "send":
-                checkpoint_name = f"{message.position.run_id}/{message.version}"
-                fields["is_durable"] = checkpoint_name in self._durable_names
-                self._durable_names.discard(checkpoint_name)
+                key = "checkpoint", message.position.run_id, message.version
+                fields["is_durable"] = self._log.count_durable_copies(key) == 2
+                self._log.forget_entry(key)
             if self._is_site and event == "send" and "audit_id" in fields:
-                fields["audit_copies"] = len(self._flushed_audit_directories[fields.get("run"), fields["audit_id"]])
+                key = "audit", connection.peer.name, fields.get("run"), fields["audit_id"]
+                fields["audit_copies"] = self._log.count_durable_copies(key)
             if fields.keys() & {"run", "records", "audit_id", "version", "reason", "shapes", "task", "task_digest"}:
                 self.writer.write_event(event, peer=connection.peer.name, call=call_id, **fields)
 
@@ -193,37 +210,42 @@ class Recorder:
             "file-confirmation", name=name, unflushed_copies=self._flushes.list_unflushed_copies(name)
         )
 
-    def _record_sync(self, path, descriptor):
-        """Note each file whose content, and later whose entry in its directory, has been flushed."""
-        if not path.is_dir():
-            self._synced_files.setdefault(path.parent, set()).add(os.fstat(descriptor).st_ino)
-        elif inodes := self._synced_files.pop(path, None):
-            self._durable_names.update(f"{path.name}/{e.name}" for e in os.scandir(path) if e.inode() in inodes)
-
     def flush_file(self, flush, descriptor):
-        """Call `flush`. Note the audit entries that it makes durable, which are those written before it began."""
-        size = os.fstat(descriptor).st_size
-        flush(descriptor)
-        if not self._is_site:
-            return
-        with suppress(FileNotFoundError):
-            path = Path(f"/proc/self/fd/{descriptor}").readlink()
-            if path.parent.name == "audit" and path.suffix == ".jsonl":
-                self._record_audit_flush(path, size)
-            else:
-                self._flushes.note_flush(path)
-                self._record_sync(path, descriptor)
+        self._log.flush_file(flush, descriptor, path := Path(f"/proc/self/fd/{descriptor}").readlink())
+        self._flushes.note_flush(path)
 
-    def _record_audit_flush(self, path, size):
-        with path.open("rb") as file:
-            offset = file.seek(self._audit_offsets.get(path, 0))
-            *lines, _ = file.read(max(size - offset, 0)).split(b"\n")
-        for line in lines:
-            with suppress(ValueError, KeyError, TypeError):  # A fault may have corrupted the line.
-                entry = msgspec.json.decode(line)
-                key = entry["run_id"], get_audit_id(entry["kind"], entry["digest"])
-                self._flushed_audit_directories[key].add(path.parent)
-        self._audit_offsets[path] = offset + sum(len(line) + 1 for line in lines)
+    def _record_requests(self, previous, record):
+        for action in set(list_requests(record)) - set(list_requests(previous)):
+            self.writer.write_event("store-request", action=action, run=record.run_id)
+
+    def _install_log_wrappers(self):
+        """A site's record counts as stored once its process shows it to others, which must follow the flushes."""
+        from fedmatch.site.state.site_state import SiteState
+
+        def read_indexed_record(state, run_id):
+            with suppress(LedgerError):
+                return state.records.index.read_record(run_id)
+
+        def record_publication(state, entries):
+            for entry in (entry for entry in entries if isinstance(entry, RecordEntry)):
+                previous = state.records.recent_records.get(entry.run_id) or read_indexed_record(state, entry.run_id)
+                record = merge_records(previous, entry.record)
+                # With a full mirror, a site still stores a removal, and the commits of an unfinished run.
+                expected_count = 2 if needs_mirror(previous, record) else 1
+                if (copy_count := self._log.count_durable_copies(describe_entry(entry))) < expected_count:
+                    self.writer.write_event("unflushed-record", run=entry.run_id, copy_count=copy_count)
+                self._record_requests(previous, entry.record)
+            publish_entries(state, entries)
+
+        def record_recovery(state):
+            recover_log(state)
+            for record in state.records.recent_records.values():
+                self._record_requests(None, record)
+
+        publish_entries, SiteState._publish_entries = SiteState._publish_entries, record_publication
+        recover_log, SiteState._recover_log = SiteState._recover_log, record_recovery
+        os.pwrite = partial(self._log.write_at_offset, os.pwrite)
+        os.fsync, os.fdatasync = (partial(self.flush_file, flush) for flush in (os.fsync, os.fdatasync))
 
     def record_synchronous_level(self, database):
         """SQLite flushes outside Python, so this records the setting with which it commits, whenever that changes."""
@@ -256,6 +278,7 @@ class Recorder:
             self._install_transfer_wrappers()
         elif self._is_site:
             sys.addaudithook(self._flushes.handle_audit_event)
+            self._install_log_wrappers()
         call, notify, serve = Connection.call, Connection.notify, Connection.serve
 
         async def record_call(connection, message, rank=0):
@@ -296,8 +319,7 @@ class Recorder:
             if not self._is_site:
                 self.writer.write_event("store", rounds={record.run_id: len(record.commits) for _, record in changes})
             for previous, record in changes:
-                for action in set(list_requests(record)) - set(list_requests(previous)):
-                    self.writer.write_event("store-request", action=action, run=record.run_id)
+                self._record_requests(previous, record)
             return changes
 
         def record_membership(store, membership):
@@ -314,7 +336,6 @@ class Recorder:
         store_records, Ledger.store_records = Ledger.store_records, record_store
         open_transaction, Ledger._open_transaction = Ledger._open_transaction, record_transaction
         Connection.call, Connection.notify, Connection.serve = record_call, record_notify, record_serve
-        os.fsync, os.fdatasync = (partial(self.flush_file, flush) for flush in (os.fsync, os.fdatasync))
 
 
 def _read_disk(data_directory):
@@ -337,6 +358,10 @@ def _read_disk(data_directory):
             records = [
                 ledger.read_record(run_id) for (run_id,) in database.execute("SELECT run_id FROM runs").fetchall()
             ]
+        entries = [RecordEntry(record.run_id, record) for record in records]
+        for path in sorted(data_directory.glob("log/*.wal")):
+            entries += (frame.decode_entry() for frame in iterate_frames(path.stem, path.read_bytes()))
+        records = merge_entries(entries).values()
         return {"previous_process_id": previous_process_id, "records": list(map(describe_record, records))}
     return {}
 

@@ -77,9 +77,8 @@ def test_result_survives_the_loss_of_both_copies_after_an_erasure(consortium, er
     else:
         consortium.steward.withdraw_donor(site, dataset)
     site.kill_process(includes_children=True)
-    RunStorage(load_layout(site.directory)).result_store.delete_file(dataset.reference_run_id)
-    for disk in ("data", "mirror"):
-        delete_path(site.directory / disk / "checkpoints" / dataset.reference_run_id)
+    (storage := RunStorage(load_layout(site.directory))).result_store.delete_file(dataset.reference_run_id)
+    storage.delete_checkpoints(dataset.reference_run_id)
     consortium.cluster.start_processes()
     check_export_succeeds(site, dataset, "both copies of the result")
 

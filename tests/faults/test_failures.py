@@ -17,6 +17,7 @@ from fedmatch.site.export import load_result
 from tests.faults.cluster import RecordedCluster, list_site_names
 from tests.faults.collector import describe_export
 from tests.server.test_catch_up import call_until_available
+from tests.site.sites import apply_log
 from tests.system.commands import wait_until
 
 SITES, OTHER_SITES = ("protein-1", "rna-1"), ("protein-2", "rna-2")
@@ -111,6 +112,7 @@ def test_absent_site_does_not_block_the_replay_of_other_runs(cluster, reference)
     expected_export, site = describe_result(cluster, "protein-2", plan.run_id), cluster.nodes["protein-2"]
     cluster.nodes["rna-2"].kill_process()
     site.kill_process()
+    apply_log(site.directory)
     for path in [*site.directory.glob("*/checkpoints/*/*"), *site.directory.glob("*/results/*")]:
         path.unlink()
     site.start_process()
@@ -127,7 +129,10 @@ def test_site_that_rejoins_with_stale_scores_catches_up(cluster, reference):
         wait_until(lambda: run_id in list_held_runs())
         assert cluster.client.get_status(run_id).rounds == 1
         site.kill_process()
-    for path in site.directory.glob(f"*/checkpoints/{run_id}/*"):
+    apply_log(site.directory)
+    paths = list(site.directory.glob(f"*/checkpoints/{run_id}/*"))
+    assert paths
+    for path in paths:
         path.write_bytes(next((site.data_directory / "checkpoints" / reference.run_id).iterdir()).read_bytes())
     site.start_process()
     assert_equals_reference(cluster, run_id, reference)

@@ -384,6 +384,10 @@ DOCTORED_RECORDS = [
         commits.check_ledgers_are_flushed,
         lambda d: d.history.list_events("server", "ledger-setting")[0].update(synchronous=1),
     ),
+    (
+        commits.check_logged_records_are_flushed,
+        lambda d: d.append_event(d.find_event("site", "send", "Accepted"), event="unflushed-record", copy_count=1),
+    ),
     (commits.check_announced_records_survive_restarts, restart_without_records),
     (
         commits.check_results_come_from_the_last_commit,

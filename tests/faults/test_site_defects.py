@@ -8,7 +8,11 @@ import pytest
 
 from fedmatch.deploy.consortium import describe_sites
 from fedmatch.synthetic.writer import write_site
-from tests.faults.checks.commits import check_results_and_releases_are_flushed
+from tests.faults.checks.commits import (
+    check_checkpoints_are_flushed,
+    check_logged_records_are_flushed,
+    check_results_and_releases_are_flushed,
+)
 from tests.faults.cluster import RecordedCluster
 from tests.faults.defects import DEFECTS_FILE_NAME
 from tests.faults.history import History
@@ -50,7 +54,9 @@ def runs(tmp_path_factory):
         correct_ids = complete_runs(cluster)
         for node in cluster.list_nodes("site"):
             node.kill_process(includes_children=True)
-            (node.directory / DEFECTS_FILE_NAME).write_text("encode-cell-indices skip-result-flushes")
+            (node.directory / DEFECTS_FILE_NAME).write_text(
+                "encode-cell-indices skip-result-flushes skip-mirror-log-flushes"
+            )
         defective_ids = complete_runs(cluster)
     history = History(load_record(cluster.record_directory))
     return SimpleNamespace(history=history, correct_ids=correct_ids, defective_ids=defective_ids)
@@ -78,3 +84,16 @@ def test_unflushed_results_and_releases_are_found(runs):
     assert not any(run_id in violations for run_id in runs.correct_ids)
     assert all(f"{site} confirmed results/{run_id}" in violations for site in SITES for run_id in runs.defective_ids)
     assert f"protein-1 confirmed releases/{runs.defective_ids[0]}" in violations
+
+
+@pytest.mark.parametrize("check", [check_checkpoints_are_flushed, check_logged_records_are_flushed])
+def test_unflushed_entries_of_the_log_are_found(runs, check):
+    violations = "\n".join(check(runs.history))
+    assert not any(run_id in violations for run_id in runs.correct_ids)
+    assert all(run_id in violations for run_id in runs.defective_ids)
+
+
+def test_unflushed_audit_entries_are_counted(runs):
+    outputs = [event for event in runs.history.list_events("site", "send", "StepOutput") if "audit_id" in event]
+    for run_ids, expected_count in ((runs.correct_ids, 2), (runs.defective_ids, 1)):
+        assert {event["audit_copies"] for event in outputs if event["run"] in run_ids} == {expected_count}

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from fedmatch.protocol import driver, messages
 from fedmatch.protocol.records import OutcomeStage
-from fedmatch.site.daemon import host
+from fedmatch.site.daemon import run_checks
 from tests.simulator.disk import Inode
 from tests.simulator.method import alter_assignment
 from tests.simulator.scenarios import (
@@ -43,6 +43,7 @@ def test_site_rejoins_with_stale_scores():
         drive_until(server, lambda: len(get_record(server).commits) == 1)
         backup = rna.create_backup()
         simulation.execute_events(until=lambda: len(get_record(server).commits) == 2)
+        rna.apply_log()  # The mirror's copy of the log would still have round 1.
         rna.restore_backup(backup)
         simulation.execute_events()
         simulation.restart_nodes()
@@ -97,7 +98,7 @@ def test_two_sites_hold_different_pivot_sets():
         attempt = drive_until(server)
         assert "the rna site acknowledged version" in str(attempt.error)
         assert get_record(server).commits == checker.reference[:1]
-        protein_versions, rna_versions = (set(site.host.storage.list_checkpoints(run_id)) for site in (protein, rna))
+        protein_versions, rna_versions = (set(site.list_checkpoints(run_id)) for site in (protein, rna))
         assert len(protein_versions) == len(rna_versions) == 2
         assert protein_versions & rna_versions == {checker.reference[0].version}
         assert protein.export_result(run_id) is rna.export_result(run_id) is None
@@ -165,7 +166,7 @@ def test_cancellation_before_the_finish_leaves_no_result():
         second_server.handle_request(checker, "cancellation")
         simulation.recover_runs()
         assert checker.outcome[0].state == "cancelled"
-        assert not [path for site in checker.sites for path in site.files.list_files("")]
+        assert not [path for site in checker.sites for path in site.list_run_files()]
 
 
 def test_arbiter_with_an_empty_disk_keeps_the_copied_outcome():
@@ -177,6 +178,7 @@ def test_arbiter_with_an_empty_disk_keeps_the_copied_outcome():
         server.replace_ledger({run_id: checker.record})
         drive_until(server, lambda: get_record(rna).outcome_stage == OutcomeStage.COPIED)
         proposal = replace(get_record(rna).outcome, state="cancelled")
+        protein.apply_log()  # The mirror's copy of the log would still have the outcome.
         protein.restore_backup(None)
         simulation.restart_nodes()
         reply = protein.handle_message(server.links[protein.name], messages.Merge(checker.record, proposal), run_id)
@@ -198,6 +200,7 @@ def test_checkpoint_with_a_damaged_format_version_and_body_reads_as_missing():
     with submit_run() as (simulation, checker):
         (server,), (protein, _) = simulation.servers, checker.sites
         drive_until(server, lambda: get_record(server).commits)
+        protein.apply_log()
         ((path, inode),) = (
             file for file in protein.files.list_files("") if "/checkpoints/" in file[0] and file[1].content
         )
@@ -213,7 +216,7 @@ def test_policy_veto_refuses_the_run_before_any_array_leaves():
     with submit_run(researcher=FORBIDDEN_RESEARCHER) as (simulation, checker):
         simulation.recover_runs()
         assert checker.outcome[0].state == "refused"
-        assert not checker.audited_digests
+        assert not [path for site in checker.sites for path, _ in site.files.list_files("")]  # Nor an audit entry.
 
 
 def test_policy_veto_after_round_0_pauses_the_run():
@@ -231,7 +234,7 @@ def test_failed_verdict_leaves_no_result():
     with submit_run(FAILED_VERDICT_SEED) as (simulation, checker):
         simulation.recover_runs()
         assert (checker.outcome[0].state, checker.outcome[0].reason) == ("failed", "the verdict failed")
-        assert not [path for site in checker.sites for path in site.files.list_files("")]
+        assert not [path for site in checker.sites for path in site.list_run_files()]
 
 
 def test_restored_sites_do_not_complete_a_cancelled_run():
@@ -254,7 +257,7 @@ def test_restored_sites_do_not_complete_a_cancelled_run():
 
         simulation.recover_runs()
         assert {get_record(node).outcome.state for node in simulation.nodes} == {"cancelled"}
-        assert not [path for site in checker.sites for path in site.files.list_files("")]
+        assert not [path for site in checker.sites for path in site.list_run_files()]
 
 
 def test_servers_settle_a_cancellation_although_the_absent_protein_site_has_decided_on_a_refusal():
@@ -320,14 +323,14 @@ def test_cleanup_during_a_replay_keeps_its_checkpoints(site_index):
         def clean_up_after_acknowledgement(*arguments):
             if isinstance(reply := handle_message(*arguments), messages.Accepted):
                 site.host.storage.discard_obsolete_files(get_record(server))
-                assert reply.version in site.host.storage.list_checkpoints(run_id)
+                assert reply.version in site.list_checkpoints(run_id)
                 acknowledged_versions.append(reply.version)
             return reply
 
         site.handle_message = clean_up_after_acknowledgement
         assert_reference_result(simulation, checker)
         assert acknowledged_versions == [commit.version for commit in checker.reference]
-        assert site.host.storage.list_checkpoints(run_id) == (acknowledged_versions[-1],)
+        assert site.list_checkpoints(run_id) == (acknowledged_versions[-1],)
 
 
 def test_withdrawal_fails_an_unfinished_run_and_reaches_the_partner():
@@ -354,7 +357,7 @@ def test_succeeded_run_with_a_withdrawal_is_not_replayed():
         assert not simulation.sent_requests
 
 
-@pytest.mark.parametrize("upgraded_module", [driver, host])
+@pytest.mark.parametrize("upgraded_module", [driver, run_checks])
 def test_unfinished_run_of_an_older_algorithm_fails_and_says_to_submit_it_again(upgraded_module, monkeypatch):
     with submit_run() as (simulation, checker):
         (server,) = simulation.servers

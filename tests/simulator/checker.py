@@ -32,7 +32,6 @@ class RunChecker:
         self.reference = compute_reference(record.request.spec.parameters.seed)
         self.has_refusal = self.has_faulty_output = self.has_stale_reply = self.has_file_loss = False
         self.has_second_outcome = self.has_notice = self.is_cancelled_without_sites = False
-        self.audited_digests = set()
         self.commits = {}
         """Every commit that a ledger has held, by version."""
         self.outcome = None
@@ -86,6 +85,13 @@ class RunChecker:
             if not self._result_directories[site]:
                 self.durable_results.pop(site, None)
 
+    def note_checkpoint_loss(self, site, versions):
+        """Both copies of the log of `site`, which has the checkpoints of `versions`, are damaged."""
+        if site in self.sites:
+            self.has_file_loss = True
+            for version in versions:
+                self._durable_checkpoints[site].pop(version, None)
+
     def check_confirmed_requests(self):
         for field, loss_count in self.confirmed_requests.items():
             missing_count = 2 - (self._ledger_loss_count - loss_count)
@@ -99,9 +105,9 @@ class RunChecker:
         if isinstance(output, messages.StepOutput):
             is_allowed = site.rejection_kind is None and self.record.request.researcher != FORBIDDEN_RESEARCHER
             require(is_allowed, "promise 5: %s sent arrays against its policy", site)
-            require(compute_digest(output.arrays) in self.audited_digests, "promise 5: %s sent unaudited arrays", site)
+            require(site.is_audited(compute_digest(output.arrays)), "promise 5: %s sent unaudited arrays", site)
         if isinstance(reply, messages.Accepted):
-            checkpoint = site.host.storage.read_checkpoint(self.record.run_id, reply.version)
+            checkpoint = site.read_checkpoint(self.record.run_id, reply.version)
             if checkpoint is None:
                 require(site in self._retained_versions, "promise 1: %s acknowledged without a checkpoint", site)
                 self._acknowledged_states[site].setdefault(reply.version, None)
@@ -124,7 +130,7 @@ class RunChecker:
         storage, run_id = site.host.storage, self.record.run_id
         for version, directories in self._durable_checkpoints[site].items():
             if directories and self._retained_versions.get(site, version) == version:
-                require(storage.read_checkpoint(run_id, version), "promise 3: %s lost an acknowledged checkpoint", site)
+                require(site.read_checkpoint(run_id, version), "promise 3: %s lost an acknowledged checkpoint", site)
         if (version := self.durable_results.get(site)) and self._retained_versions.get(site, version) == version:
             is_stored = self.has_faulty_output or storage.read_result(run_id, version)
             require(is_stored, "promise 3: %s lost an acknowledged result", site)
@@ -224,7 +230,7 @@ class RunChecker:
             return "the nodes hold different records"
         for site in self.sites:
             if not records[0].has_result:
-                if paths := [path for path, _ in site.files.list_files("") if run_id in path and "replay" not in path]:
+                if paths := [path for path in site.list_run_files() if run_id in path and "replay" not in path]:
                     return f"{site} keeps a file of a run without a result: {paths[0].partition(run_id)[0]}"
             # A version that a faulty node produced cannot be replayed, and a run with a notice must not be.
             elif (records[0].commits == self.reference and not records[0].signed_notices) and not (

@@ -1,7 +1,7 @@
-"""An in-memory file system for the production code of `fedmatch.storage.files` and `fedmatch.site.storage.runs`.
+"""An in-memory file system for the production code of `fedmatch.storage.files` and a site's state.
 
 It promises only what POSIX does: a power loss may drop a file's content unless the file was synced, and a directory
-entry unless the directory was synced.
+entry unless the directory was synced. Of what was written at an offset, it may keep any of the sectors.
 """
 
 import errno
@@ -10,14 +10,16 @@ from contextlib import contextmanager, nullcontext
 from fnmatch import fnmatchcase
 from types import SimpleNamespace
 
+_SECTOR_BYTES = 64
+
 
 class Inode:
     """A file, whose content is bytes, or a directory, whose content maps names to inodes."""
 
-    __slots__ = ("content", "synced_content")
+    __slots__ = ("content", "is_written_in_place", "synced_content")
 
     def __init__(self, content):
-        self.content = content
+        self.content, self.is_written_in_place = content, False
         self.sync_content()
 
     @property
@@ -35,11 +37,27 @@ class Inode:
     def lose_power(self, is_written_back):
         """Drop the unsynced changes of each inode for which `is_written_back()` returns False."""
         if self.content != self.synced_content and not is_written_back():
-            self.content = self.synced_content
+            self.content = self._tear_content(is_written_back) if self.is_written_in_place else self.synced_content
         self.sync_content()
         if self.is_directory:
             for inode in self.content.values():
                 inode.lose_power(is_written_back)
+
+    def _tear_content(self, is_written_back):
+        content = self.synced_content
+        for offset in range(0, len(self.content), _SECTOR_BYTES):
+            sector = self.content[offset : offset + _SECTOR_BYTES]
+            if sector != content[offset : offset + _SECTOR_BYTES] and is_written_back():
+                content = _write_bytes(content, sector, offset)
+        return content
+
+    def list_synced_files(self, *names):
+        """Return the content that a power loss leaves of each file in the subdirectory `names`."""
+        inode = self
+        for name in names:
+            if (inode := inode.synced_content.get(name)) is None:
+                return []
+        return [file.synced_content for file in inode.synced_content.values()]
 
     def list_files(self, path):
         """Yield the path and inode of each file in this tree."""
@@ -48,6 +66,10 @@ class Inode:
                 yield from inode.list_files(f"{path}/{name}")
         else:
             yield path, self
+
+
+def _write_bytes(content, data, offset):
+    return content[:offset].ljust(offset, b"\0") + data + content[offset + len(data) :]
 
 
 class MemoryPath:
@@ -141,6 +163,14 @@ class _Descriptor:
     def writelines(self, parts):
         self.inode.content += b"".join(parts)
 
+    def write_at_offset(self, data, offset):
+        """A full disk takes half of the bytes that extend the file."""
+        self.path.node.reach_crash_point("before a write to", self.path)
+        if self.path.node.is_disk_full and offset + len(data) > len(self.inode.content):
+            data = data[: len(data) // 2]
+        self.inode.content, self.inode.is_written_in_place = _write_bytes(self.inode.content, data, offset), True
+        return len(data)
+
     def sync_inode(self):
         self.path.node.reach_crash_point("before the fsync of", self.path)
         self.inode.sync_content()
@@ -162,6 +192,10 @@ MEMORY_OS = SimpleNamespace(
     open=_Descriptor,
     fdopen=lambda descriptor, mode, closefd: nullcontext(descriptor),
     fsync=_Descriptor.sync_inode,
+    fdatasync=_Descriptor.sync_inode,
+    pwrite=_Descriptor.write_at_offset,
+    fstat=lambda descriptor: SimpleNamespace(st_size=len(descriptor.inode.content)),
+    strerror=os.strerror,
     close=lambda descriptor: None,
 )
 MEMORY_SHUTIL = SimpleNamespace(rmtree=lambda path: path.unlink(missing_ok=True))

@@ -168,8 +168,8 @@ class Schedule:
         return node
 
     def empty_disk_and_mirror(self):
-        (site := self._random.choice(self._sites)).restore_backup(None)
-        site.replace_directory("mirror", Inode({}))
+        (site := self._random.choice(self._sites)).replace_directory("mirror", Inode({}))
+        site.restore_backup(None)
         return site
 
     def quarantine_ledger(self):

@@ -3,16 +3,19 @@
 import logging
 from collections import Counter, defaultdict
 from contextlib import contextmanager
+from datetime import datetime, timedelta
 from functools import cache
 from types import SimpleNamespace
 from unittest.mock import patch
+from uuid import UUID
 
 import msgspec
 
 from fedmatch.protocol.records import RunRecord, RunRequest, Signed
 from fedmatch.replication.ledger import LedgerError
-from fedmatch.site.daemon import computation, replays
-from fedmatch.site.governance import egress
+from fedmatch.site.daemon import computation, permissions, replays
+from fedmatch.site.governance import audit, egress
+from fedmatch.site.state import log, site_state
 from fedmatch.site.storage import mirror
 from fedmatch.storage import files
 from tests.simulator.checker import RunChecker
@@ -25,8 +28,17 @@ from tests.simulator.site import Site
 from tests.simulator.trace import describe_value
 
 _MAX_RECOVERY_PASSES = 12
-_CLOCK = SimpleNamespace(seconds=0.0)
+_CLOCK = SimpleNamespace(seconds=0.0, tick_count=0)
 """The time of the backoffs. A step takes a tenth of a second, and a recovery pass an hour."""
+_TIME = SimpleNamespace(monotonic=lambda: _CLOCK.seconds)
+
+
+def _get_next_datetime(time_zone):
+    _CLOCK.tick_count += 1
+    return datetime(2000, 1, 1, tzinfo=time_zone) + timedelta(seconds=_CLOCK.tick_count)
+
+
+_DATETIME = SimpleNamespace(now=_get_next_datetime)
 
 
 @contextmanager
@@ -38,7 +50,11 @@ def patch_environment():
         patch.object(mirror, "lock_file", lock_memory_file),
         patch.object(computation, "create_model", HashModel),
         patch.object(egress, "check_message", lambda *_, **__: None),
-        patch.object(replays, "time", SimpleNamespace(monotonic=lambda: _CLOCK.seconds)),
+        patch.object(replays, "time", _TIME),
+        patch.object(permissions, "time", _TIME),
+        patch.object(site_state, "time", _TIME),
+        patch.multiple(log, time=_TIME, datetime=_DATETIME, uuid=SimpleNamespace(uuid4=lambda: UUID(int=0))),
+        patch.object(audit, "datetime", _DATETIME),
     ):
         logging.disable()
         try:
@@ -64,7 +80,7 @@ class Simulation:
         self.fault_counts = Counter()
         self.write_back_probability = 0.0
         """The probability that an unsynced change survives a power loss."""
-        self.step_count, _CLOCK.seconds = 0, 0.0
+        self.step_count, _CLOCK.seconds, _CLOCK.tick_count = 0, 0.0, 0
         self._sent_replies = defaultdict(list)
         names = sorted({name for record in records for name in record.request.sites})
         self.sites = {name: Site(self, name, max_open_runs) for name in names}
@@ -160,6 +176,9 @@ class Simulation:
                 for link in server.links.values():
                     link.exchange_records()
                 self.execute_events()
+            for site in self.sites.values():
+                if site.is_running:
+                    self.execute_step(site.apply_log)
             if all(node.is_running for node in self.nodes):
                 pending = {run_id[:6]: checker.find_pending_work() for run_id, checker in self.checkers.items()}
                 if not any(pending.values()):

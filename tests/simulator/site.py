@@ -1,20 +1,29 @@
-"""A simulated site: the production admission, host, state machine, egress and storage on an in-memory disk."""
+"""A simulated site: the production admission, host, state machine, outbox, log and storage on an in-memory disk."""
 
 from contextlib import suppress
 from functools import partial
+from random import Random
 from types import SimpleNamespace
 
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.records import merge_records
+from fedmatch.replication.ledger import LedgerError
 from fedmatch.site.daemon.computation import EncodedModel
 from fedmatch.site.daemon.host import SiteHost
+from fedmatch.site.daemon.outbox import Outbox
+from fedmatch.site.daemon.permissions import Permissions
 from fedmatch.site.daemon.runs import RunQueue
-from fedmatch.site.governance.egress import Egress
-from fedmatch.site.storage.runs import RunStorage
+from fedmatch.site.state.site_state import SiteState
+from fedmatch.site.storage.log_segments import CheckpointEntry, LogSegments, RecordEntry
 from tests.simulator.disk import Inode, MemoryPath
-from tests.simulator.method import Dataset, State, unpack_values
-from tests.simulator.node import Node
+from tests.simulator.inline_loop import InlineLoop
+from tests.simulator.method import Dataset, State, require, unpack_values
+from tests.simulator.node import MemoryLedger, Node
 
+_DISKS = ("data", "mirror")
+_APPLY_PROBABILITY = 0.08
+"""Of applying the log after a request."""
 FORBIDDEN_RESEARCHER = "forbidden"
 """No policy ever allows this researcher."""
 _VERIFIER = SimpleNamespace(
@@ -23,7 +32,41 @@ _VERIFIER = SimpleNamespace(
 
 
 def create_model(dataset, record, selection):
-    return EncodedModel(dataset, record.request.spec, selection)
+    async def compute_output(call):
+        return model.execute_call(call)
+
+    model = EncodedModel(dataset, record.request.spec, selection)
+    return SimpleNamespace(compute_output=compute_output)
+
+
+class _Index(MemoryLedger):
+    """The interface of `SiteLedger`, without the copies in the mirror."""
+
+    def _store_record(self, received):
+        stored = self.records.get(received.run_id)
+        self.records[received.run_id] = merge_records(stored, received)
+        return stored, self.records[received.run_id]
+
+    def restore_records(self):
+        pass
+
+
+class _ObservedState(SiteState):
+    def __init__(self, site):
+        self._site = site
+        super().__init__(site.layout, site.index, is_withdrawn=lambda record: False)
+
+    def _publish_entries(self, entries):
+        super()._publish_entries(entries)
+        for entry in entries:
+            if isinstance(entry, RecordEntry):
+                self._site.ledger._store_record(self.records.recent_records[entry.run_id])
+
+
+def _includes(record, earlier):
+    if record is None or merge_records(record, earlier) != record:
+        return False
+    return record.is_settled or record.outcome_stage != earlier.outcome_stage or record.outcome == earlier.outcome
 
 
 class _SynchronousQueue(RunQueue):
@@ -33,16 +76,18 @@ class _SynchronousQueue(RunQueue):
         else:
             on_decision(True)
 
-    def process_message(self, link, message, run_id, is_granted):
+    async def process_message(self, link, message, run_id, is_granted):
         run = self._find_run(link, message, is_granted)
         if isinstance(run, messages.Rejected):
             return run
-        reply = self._host.handle_message(run.context, message, link.server.name)
+        reply = await self._host.handle_message(run.context, message, link.server.name)
         self._free_unused_run(run_id)
         return reply
 
 
 class Site(Node):
+    """Its `ledger` has the records that it has committed. They are in its log or in its `index`."""
+
     def __init__(self, simulation, name, max_open_runs):
         super().__init__(simulation, name)
         self.side = name.partition("-")[0]
@@ -61,19 +106,78 @@ class Site(Node):
             directory=MemoryPath(self, ()),
             is_run_removed=lambda run_id: (mirror_directory / "removed-runs" / run_id).exists(),
         )
-        self.host = self.queue = None
+        self.host = self.queue = self._loop = None
+        self.index, self._log_files = _Index(self), LogSegments(self.layout)
+        self._random = Random(f"{simulation.random.getstate()[1][1]} {name}")
+        self._damaged_disks = set()
+        """Those that may lack an entry of the log."""
+        self._may_have_lost_records = False
         self._max_open_runs, self._run_id = max_open_runs, None
 
     def start_process(self):
         super().start_process()
-        self._run_id = None
-        egress = Egress(None, self.name, registry=self, audit_log=self)
-        storage = RunStorage(self.layout)
-        self.host = SiteHost(self.name, self.ledger, storage, self, egress, _VERIFIER, lambda *_: None, create_model)
-        self.queue = _SynchronousQueue(self.host, 1)
-        self.queue.admission.max_weight = self._max_open_runs
+        self._run_id, self._loop = None, InlineLoop(self._random)
+        self._loop.run_until_complete(self._create_host())
+        self._check_recovered_records()
+        self._loop.run_until_complete(self.host.recover_state())
+        if self._log_files.list_names():  # An entry that was never committed can have one copy.
+            self._damaged_disks.update(_DISKS)
         for checker in self.simulation.checkers.values():
             checker.check_durability(self)
+
+    async def _create_host(self):
+        state = _ObservedState(self)
+        permissions = Permissions(lambda: self.rejection_kind, state.call_disk)
+        outbox = Outbox(None, self.name, self, state, permissions)
+        self.host = SiteHost(self.name, state, self, permissions, outbox, _VERIFIER, lambda *_: None, create_model)
+        self.queue = _SynchronousQueue(self.host)
+        self.queue.admission.max_weight = self._max_open_runs
+
+    def _read_records(self):
+        """Return what the running process has, or what the next one would find."""
+        logged = self.host.ledger.recent_records if self.is_running else self._log_files.read_records()
+        indexed = self.index.records
+        return indexed | {run_id: merge_records(indexed.get(run_id), record) for run_id, record in logged.items()}
+
+    def _note_lost_records(self):
+        found, committed = self._read_records(), self.ledger.records
+        kept = {
+            key: old if _includes(found[key], old) else found[key] for key, old in committed.items() if key in found
+        }
+        super().replace_ledger(kept)
+
+    def _check_recovered_records(self):
+        """The log can also return a change that the previous process had written, but not committed."""
+        if self._may_have_lost_records:
+            self._note_lost_records()
+        found, self._may_have_lost_records = self._read_records(), False
+        for run_id, record in self.ledger.records.items():
+            require(_includes(found.get(run_id), record), "%s lost a committed record", self)
+        for record in found.values():
+            self.ledger._store_record(record)
+
+    def apply_log(self, *, is_complete=True):
+        self._loop.run_until_complete(self.host.state.apply_log(is_complete=is_complete))
+        if self._damaged_disks and not self._log_files.list_names():
+            self._damaged_disks.clear()
+
+    def list_checkpoints(self, run_id):
+        return self._loop.run_until_complete(self.host.state.list_checkpoints(run_id))
+
+    def read_checkpoint(self, run_id, version):
+        logged = self.host.state._get_checkpoints(run_id).get(version)
+        return logged or self.host.storage.read_checkpoint(run_id, version)
+
+    def is_audited(self, digest):
+        """Return whether an entry with `digest` would survive a power loss, on each disk."""
+        return all(
+            any(digest.encode() in data for data in self.files.list_synced_files(disk, "log")) for disk in _DISKS
+        )
+
+    def list_run_files(self):
+        """Return the files other than those of the audit log, and a path for each run with a checkpoint in the log."""
+        paths = [path for path, _ in self.files.list_files("") if path.split("/")[2] not in ("audit", "log")]
+        return paths + [f"/log/{run_id}" for run_id in sorted(self._log_files.list_checkpoint_run_ids())]
 
     def lose_power(self):
         super().lose_power()
@@ -87,21 +191,34 @@ class Site(Node):
             self.concurrent_pull = (countdown - 1, server) if countdown else None
             if not countdown and not self.is_disk_full:
                 self.simulation.log_event("FAULT %s pulls from %s %s %s", self, server, operation, target)
-                self.store_records(server.ledger.list_records(self.name))
+                self._loop.start_task(self._pull_records(server.ledger.list_records(self.name)))
+
+    async def _pull_records(self, records):
+        with suppress(OSError, LedgerError):
+            await self.host.merge_records(records)
 
     def list_missing_results(self):
         self.host.poll_replay_requests()
         return self.host.replays.list_due_runs()
 
     def store_records(self, records):
-        self.host.store_records(records)
+        try:
+            self._loop.run_until_complete(self.host.merge_records(records))
+        except OSError as error:
+            raise LedgerError(f"the log is unavailable: {error.strerror}") from error
 
     def handle_message(self, link, message, run_id, is_granted=True):
         self._run_id = run_id
-        reply = self.queue.process_message(link, message, run_id, is_granted)
+        reply = self._loop.run_until_complete(self.queue.process_message(link, message, run_id, is_granted))
         self._run_id = None
         self.simulation.checkers[run_id].check_reply(self, reply)
+        if self._random.random() < _APPLY_PROBABILITY:
+            self.simulation.schedule_event(self._apply_log_if_running, self._random.random() < 0.7)
         return reply
+
+    def _apply_log_if_running(self, is_complete):
+        if self.is_running:
+            self.apply_log(is_complete=is_complete)
 
     def get_metacell_count(self, request):
         return Dataset(self.side).shared_metacell_count
@@ -124,14 +241,6 @@ class Site(Node):
         self.is_faulty, checker.has_faulty_output = False, True
         return self.simulation.random.getrandbits(32) + 1
 
-    def append_entry(self, entry):
-        """The interface of `AuditLog`."""
-        self.reach_crash_point("before a write to", "the audit log")
-        if self.is_disk_full:
-            raise OSError("the audit log is not writable")
-        self.simulation.checkers[entry.run_id].audited_digests.add(entry.digest)
-        self.reach_crash_point("after a write to", "the audit log")
-
     def export_result(self, run_id):
         """Return and check the result that an export reads, or None if the site cannot export the run now."""
         record = self.ledger.read_record(run_id)
@@ -148,22 +257,44 @@ class Site(Node):
         self.simulation.checkers[run_id].check_export(self, record, state)
         return state
 
+    def replace_ledger(self, records):
+        self.index.records, self._may_have_lost_records = dict(records), True
+        self._note_lost_records()
+
     def create_backup(self):
-        return super().create_backup(), self.files.content["data"].copy_tree()
+        return dict(self.index.records), self.files.content["data"].copy_tree()
 
     def restore_backup(self, backup):
         records, directory = backup or ({}, Inode({}))
-        super().restore_backup(records)
+        self.stop_process()
         self.replace_directory("data", directory.copy_tree())
+        self.replace_ledger(records)
 
     def replace_directory(self, name, directory):
         self.files.content[name] = directory
         self.files.sync_content()
+        self._note_log_damage(name)
         for checker in self.simulation.checkers.values():
             checker.note_file_loss(self, name)
 
+    def _note_log_damage(self, disk):
+        self._damaged_disks.add(disk)
+        if len(self._damaged_disks) == len(_DISKS):
+            self._may_have_lost_records = True
+            logged_versions = {
+                entry.checkpoint.version
+                for segment in self.host.state._log.segments
+                for entry in segment.entries
+                if isinstance(entry, CheckpointEntry)
+            }
+            for checker in self.simulation.checkers.values():
+                checker.note_checkpoint_loss(self, logged_versions)
+
     def corrupt_file(self, path, inode, content):
         inode.content = inode.synced_content = content
+        _, disk, kind, *_ = path.split("/")
+        if kind == "log":
+            self._note_log_damage(disk)
         for run_id, checker in self.simulation.checkers.items():
             if run_id in path:
-                checker.note_file_loss(self, path.split("/")[1])
+                checker.note_file_loss(self, disk)

@@ -7,6 +7,8 @@ import pytest
 
 from fedmatch.protocol import driver, participant, records
 from fedmatch.site.daemon.replays import ReplayQueue
+from fedmatch.site.state import log
+from fedmatch.site.state.site_state import SiteState
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.storage import files
 from tests.simulator.runner import simulate_seeds
@@ -33,16 +35,16 @@ MUTATIONS = {
         "False",
         "did not acknowledge",
     ),
-    "fsync of the checkpoint": (
-        files._rename_on_success,
-        "os.fsync(descriptor)",
-        "pass",
-        "acknowledged checkpoint",
-    ),
-    "fsync after the rename": (files._rename_on_success, "sync_path(path.parent)", "pass", "acknowledged checkpoint"),
-    "fsync of a new directory": (
-        files.create_directory,
-        "sync_path(directory.parent)",
+    "fsync of a file": (files._rename_on_success, "os.fsync(descriptor)", "pass", "lost an acknowledged"),
+    "fsync after the rename": (files._rename_on_success, "sync_path(path.parent)", "pass", "lost an acknowledged"),
+    "fsync of a new directory": (files.create_directory, "sync_path(directory.parent)", "pass", "unaudited arrays"),
+    "fsync of the log": (files._write_and_flush, "os.fdatasync(descriptor)", "pass", "unaudited arrays"),
+    "directory entry of a segment": (files.write_at_offset, "sync_path(path.parent)", "pass", "unaudited arrays"),
+    "mirror of the log": (log.WriteAheadLog._start_group, "in paths]", "in paths[:1] * 2]", "unaudited"),
+    "records of an applied segment": (SiteState._apply_segments, "list(records.values())", "[]", "committed record"),
+    "checkpoints of an applied segment": (
+        SiteState._apply_run_entries,
+        "self.files.write_checkpoint(run_id, entry.checkpoint)",
         "pass",
         "acknowledged checkpoint",
     ),

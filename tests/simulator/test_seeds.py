@@ -9,7 +9,7 @@ from tests.simulator.runner import simulate_seeds, trace_seed
 from tests.simulator.schedule import FAULTS, MESSAGE_FAULTS
 
 SEED_COUNT, BATCH_SIZE = 5000, 1000
-SECOND_OUTCOME_SEEDS = {1167, 2414, 4035, 4259}
+SECOND_OUTCOME_SEEDS = {4259}
 """In each, both sites and every server lose their copies of a run's outcome."""
 
 

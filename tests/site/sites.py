@@ -1,5 +1,8 @@
 """A site without a cluster, with small datasets."""
 
+import asyncio
+from contextlib import closing
+
 from msgspec.structs import replace
 
 from fedmatch.cli.node import create_node
@@ -10,9 +13,12 @@ from fedmatch.site.donors.declaration import Declaration
 from fedmatch.site.donors.records import DEFAULT_COHORT
 from fedmatch.site.governance.withdrawal import find_dataset_person, withdraw_person
 from fedmatch.site.migration.steps import migrate_site
+from fedmatch.site.state.site_state import SiteState
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.log_segments import LogSegments
+from fedmatch.site.storage.records import SiteLedger
 from fedmatch.transport.config import write_node_config
 from tests.datasets.preparation.fixtures import write_matrix
 
@@ -45,3 +51,14 @@ def prepare_counts(layout, name, counts, donor_column="donor", *, side="protein"
     return register_dataset(
         layout, name, str(path), options, thread_count=1, declaration=Declaration(donor_column and DEFAULT_COHORT)
     )
+
+
+def apply_log(directory):
+    """Do for a stopped site what its next start does first, so that each of its checkpoints and records is a file."""
+
+    async def apply_segments():
+        with closing(SiteLedger(layout := load_layout(directory))) as ledger:
+            await SiteState(layout, ledger, is_withdrawn=lambda record: False).apply_log()
+        assert not LogSegments(layout).list_names()
+
+    asyncio.run(apply_segments())

@@ -43,6 +43,7 @@ from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.migration.tombstones import REQUEST_DIRECTORY_NAME
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
+from fedmatch.site.storage.log_segments import LOG_DIRECTORY_NAME, LogSegments
 from fedmatch.site.storage.records import list_site_records, list_site_run_ids
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
@@ -108,6 +109,15 @@ def _add_ledger(archive: zipfile.ZipFile, path: Path, scratch_directory: Path) -
         raise UnavailableError(f"cannot read the ledger {path}: {error}; start the node, which rebuilds it") from error
 
 
+def _add_log(archive: zipfile.ZipFile, layout: SiteLayout) -> None:
+    """Call it first: a serving site deletes a segment of its log after it has copied the entries to other files."""
+    log = LogSegments(layout)
+    for name in log.list_names():
+        for disk, path in zip(("data", "mirror"), log.get_paths(name), strict=True):
+            if _is_readable(path):
+                _add_file(archive, f"{disk}/{LOG_DIRECTORY_NAME}/{path.name}", path)
+
+
 def _is_readable(path: Path) -> bool:
     try:
         with path.open("rb") as file:
@@ -130,12 +140,13 @@ def _add_site_files(
 ) -> list[str]:
     """Return the `mirrored_paths`. The tombstones come last, so that they cover whatever was deleted meanwhile."""
     data, mirror, mirrored_paths = layout.data_directory, layout.mirror_directory, []
-    removed_prefixes, readable_paths, unreadable_paths = _list_removed_prefixes(layout), set[str](), set[str]()
+    skipped_prefixes, readable_paths, unreadable_paths = _list_removed_prefixes(layout), set[str](), set[str]()
+    skipped_prefixes += (f"{LOG_DIRECTORY_NAME}/",)
 
     def iterate_paths(root: Path) -> Iterator[str]:
         """It is lazy, so that the results are listed after the records that report them have been read."""
         for path in (
-            path for path in _list_files(root) if not (path.startswith(removed_prefixes) or path in omitted_paths)
+            path for path in _list_files(root) if not (path.startswith(skipped_prefixes) or path in omitted_paths)
         ):
             if _is_readable(root / path):
                 readable_paths.add(path)
@@ -228,7 +239,9 @@ def write_backup(directory: Path, output_path: Path, *, includes_cells: bool = F
         for file in sorted((*directory.glob("*.pem"), *directory.glob("*.toml"))):
             if file.name != CONFIG_FILE:
                 _add_file(archive, f"node/{file.name}", file)
-        # First, because a site writes a result before the record that reports it.
+        # The records come first, because a site writes a result before the record that reports it.
+        if is_site:
+            _add_log(archive, layout)
         ledger_path = layout.data_directory / LEDGER_FILE_NAME
         run_count = _add_ledger(archive, ledger_path, output_path.parent) if ledger_path.exists() else 0
         mirrored_paths = _add_site_files(archive, layout, cells.omitted_paths, losses) if is_site else []

@@ -18,7 +18,7 @@ from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.datasets import list_stored_directories
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.records import SiteLedger
+from fedmatch.site.storage.records import RecordReader
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.segments import create_audit_store
 from fedmatch.site.storage.stores import repair_site_files
@@ -84,10 +84,10 @@ def _list_deleted_files(layout: SiteLayout, previous: Manifest, current: Manifes
     lost_dataset_prefixes = tuple(
         f"datasets/{digest}" for digest in run_digests - list_stored_directories(layout).keys()
     )
-    with closing(SiteLedger(layout, is_owner=False)) as ledger:
+    with closing(RecordReader(layout)) as records:
         for name in sorted(previous_names - names):
             if name.startswith(("results/", "releases/")):
-                record = ledger.store.read_file(run_id := name.split("/")[1])
+                record = records.read_record(run_id := name.split("/")[1])
                 if record is not None and record.has_result and not layout.is_run_removed(run_id):
                     yield name
             elif name.startswith("datasets/"):

@@ -10,7 +10,7 @@ from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.releases import find_releases
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.secret import create_secret_store
-from fedmatch.site.storage.segments import create_audit_store
+from fedmatch.site.storage.segments import read_audit_segments
 
 
 def list_incomplete_runs(layout: SiteLayout) -> list[str]:
@@ -38,5 +38,5 @@ def list_deleted_stores(layout: SiteLayout) -> Iterator[str]:
     """A fingerprint proves that the site had a secret, and a committed round that it had audit entries."""
     if (layout.catalog_directory / "secret.sha256").exists() and not create_secret_store(layout).list_names():
         yield "the secret"
-    if any(record.commits for record in list_runs(layout)) and not create_audit_store(layout).list_names():
+    if any(record.commits for record in list_runs(layout)) and not any(read_audit_segments(layout)):
         yield "the audit log"

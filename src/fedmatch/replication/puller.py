@@ -4,13 +4,13 @@ import asyncio
 import logging
 import random
 from collections.abc import Awaitable, Callable, Sequence
+from typing import Protocol
 
 from fedmatch.errors import UnavailableError
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol.messages import Cursor, Page, Pull
 from fedmatch.protocol.placement import COPY_COUNT
 from fedmatch.protocol.records import RunRecord
-from fedmatch.replication.ledger import Ledger
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.transport.connection import Connection
 from fedmatch.transport.events import wait_for_event
@@ -22,11 +22,20 @@ _RETRY_SECONDS = 1.0
 StoreRecords = Callable[[Sequence[RunRecord], tuple[str, Cursor]], Awaitable[object]]
 
 
+class CursorReader(Protocol):
+    def read_cursor(self, peer: str) -> Cursor: ...
+
+
 class RecordPuller:
     """Copies the records of the runs of `site` from the peer of one connection."""
 
     def __init__(
-        self, connection: Connection, site: str, ledger: Ledger, verifier: RecordVerifier, store_records: StoreRecords
+        self,
+        connection: Connection,
+        site: str,
+        ledger: CursorReader,
+        verifier: RecordVerifier,
+        store_records: StoreRecords,
     ) -> None:
         self._connection, self._site = connection, site
         self._ledger, self._verifier, self._store_records = ledger, verifier, store_records

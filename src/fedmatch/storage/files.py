@@ -104,6 +104,37 @@ def write_file(path: Path, *parts: bytes, mode: int = 0o600) -> None:
         file.writelines(parts)
 
 
+def _write_and_flush(descriptor: int, parts: Iterable[tuple[int, bytes]]) -> None:
+    for offset, data in parts:
+        if os.pwrite(descriptor, data, offset) < len(data):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    os.fdatasync(descriptor)
+
+
+def write_at_offset(path: Path, data: bytes, offset: int) -> None:
+    """Write `data` durably, and create `path` if necessary. Other threads may be writing other ranges.
+
+    Each call opens the path, so it neither writes to a deleted file nor misses an error that another flush has seen.
+    """
+    try:
+        with open_descriptor(path, os.O_WRONLY) as descriptor:
+            _write_and_flush(descriptor, [(offset, data)])
+    except FileNotFoundError:
+        create_directory(path.parent)
+        with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor:
+            _write_and_flush(descriptor, [(offset, data)])
+        sync_path(path.parent)
+
+
+def overwrite_ranges(path: Path, ranges: Iterable[tuple[int, int]]) -> None:
+    """Durably replace each range, given as offset and length, with zeros. The file does not grow."""
+    with open_descriptor(path, os.O_WRONLY) as descriptor:
+        size = os.fstat(descriptor).st_size
+        _write_and_flush(
+            descriptor, ((start, bytes(min(count, size - start))) for start, count in ranges if start < size)
+        )
+
+
 def copy_file(source: Path, target: Path) -> None:
     """Replace `target` with a copy of `source` atomically and durably."""
     with replace_file(target) as temporary_path:

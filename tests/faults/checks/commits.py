@@ -61,7 +61,7 @@ def check_each_round_has_one_version(history):
 def check_checkpoints_are_flushed(history):
     for event in history.list_events("site", "send", "Accepted"):
         if not event["is_durable"]:
-            yield f"{event['node']} acknowledged {get_position(event)} before it flushed the checkpoint and directory"
+            yield f"{event['node']} acknowledged {get_position(event)} before it flushed both copies of the checkpoint"
 
 
 def check_results_and_releases_are_flushed(history):
@@ -73,9 +73,14 @@ def check_results_and_releases_are_flushed(history):
 def check_ledgers_are_flushed(history):
     for process in history.list_processes("server", "site"):
         levels = [event["synchronous"] for event in process.events if event["event"] == "ledger-setting"]
-        has_stored = any(event["event"] == "store-request" for event in process.events)
+        has_stored = process.role == "server" and any(event["event"] == "store-request" for event in process.events)
         if (levels or has_stored) and min(levels, default=0) < SYNCHRONOUS_FULL:
             yield f"{process.node} wrote its ledger with synchronous={levels}, expected {SYNCHRONOUS_FULL} or more"
+
+
+def check_logged_records_are_flushed(history):
+    for event in history.list_events("site", "unflushed-record"):
+        yield f"{event['node']} used a change of run {event['run']} of which its log had {event['copy_count']} copies"
 
 
 def check_announced_records_survive_restarts(history):

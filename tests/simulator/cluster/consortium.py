@@ -19,6 +19,7 @@ from fedmatch.server.service import serve_server
 from fedmatch.shard.service import serve_shard
 from fedmatch.site.daemon.service import serve_site
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.tombstones import write_run_tombstone
 from fedmatch.storage.continuity import invalidate_ctime_marker, write_ctime_marker
 from fedmatch.transport.config import NodeConfig, ServerAddress, write_node_config
@@ -153,6 +154,8 @@ class Consortium:
         return RunPlan(compute_run_id(body), Signed(body, *sign_message(self.directory, body)), None)
 
     def read_record(self, name, run_id):
+        if self.identities[name].role == "site":
+            return read_site_record(load_layout(get_node_directory(self.directory, name)), run_id)
         with closing(Ledger(self.get_data_directory(name), is_owner=False)) as ledger:
             return ledger.read_record(run_id)
 

@@ -17,9 +17,10 @@ from fedmatch.protocol.messages import Catalog
 from fedmatch.server import api, transfers
 from fedmatch.server import service as server
 from fedmatch.shard import service as shard
-from fedmatch.site.daemon import computation, runs
+from fedmatch.site.daemon import computation
 from fedmatch.site.daemon import service as site
 from fedmatch.site.daemon.erasures import ErasureWorker
+from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.governance import confirmation, egress
 from fedmatch.transport import endpoints, servers
 from tests.simulator.cluster.loop import wait_for_result
@@ -43,13 +44,6 @@ class _InlineExecutor(Executor):
             future.set_exception(error)
         return future
 
-    def submit_task(self, record, task):
-        """The interface of `RunExecutor`."""
-        return asyncio.get_running_loop().run_in_executor(None, task)
-
-    def list_slow_runs(self, min_seconds):
-        return ()
-
 
 class _UnflushedDatabase(sqlite3.Connection):
     """A simulated kill loses no completed write, so no flush is needed."""
@@ -63,6 +57,8 @@ def _create_registry(layout, name, thread_count):
     return SimpleNamespace(
         suspended_digests=set(),
         start_threads=lambda on_change: None,
+        get_revision=lambda: None,
+        has_withdrawal=lambda record: False,
         get_catalog=lambda: Catalog(()),
         check_not_superseded=lambda request: None,
         authorize_run=lambda request: dataset,
@@ -113,14 +109,19 @@ def _list_replacements(loop, network, databases):
         },
         site: {
             "DatasetRegistry": _create_registry,
-            "WorkerPool": lambda *_: Mock(create_model=create_model, start=AsyncMock(), count_workers=lambda: (0, 0)),
-            "AuditLog": Mock(),
+            "WorkerPool": lambda *_: Mock(
+                create_model=create_model,
+                start=AsyncMock(),
+                count_workers=lambda: (0, 0),
+                list_slow_runs=lambda _: (),
+                is_stalled=lambda _: False,
+            ),
             "Scrubber": Mock(),
             "JobQueues": Mock(),
             "ReleaseHandler": Mock(),
             "free_erased_datasets": AsyncMock(),
         },
-        runs: {"RunExecutor": _InlineExecutor},
+        SiteHost: {"store_records": lambda host, records: wait_for_result(host.merge_records(records))},
         ErasureWorker: {"start_thread": _start_erasure_thread, "_sweep_files": lambda worker: None},
         confirmation: {"is_serving": network.is_serving},
         computation: {"create_model": HashModel},

@@ -16,7 +16,7 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Catalog
 from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.site.daemon import restrictions
-from fedmatch.site.daemon.host import SiteHost
+from fedmatch.site.daemon.run_checks import RunChecks
 from fedmatch.site.governance import confirmation
 from fedmatch.site.governance.policy import Policy, write_policy
 from fedmatch.site.governance.staleness import check_result_is_current, check_site_is_current
@@ -151,12 +151,13 @@ def test_site_with_an_outdated_policy_never_lists_a_researcher(is_deletion):
 
 def test_outdated_policy_refuses_no_run():
     async def execute_schedule(scenario):
-        def check_request(host, record):
-            if host.site == SITE:
+        def check_request(checks, record, check_request=RunChecks.check_request):
+            if checks.site == SITE:
                 raise RejectionError("refused", "the policy does not list the partner")
+            return check_request(checks, record)
 
         await lose_policy_edit(scenario)
-        with patch.object(SiteHost, "_check_request", check_request):
+        with patch.object(RunChecks, "check_request", check_request):
             run_id = await scenario.submit_runs()
         await edit_policy(scenario, "researcher", "other")
         assert (await scenario.call_client("wait_for_run", run_id, timeout_seconds=60)).state == "succeeded"

@@ -1,11 +1,16 @@
 """The request handlers of the two sites of an archive, in this process and without servers."""
 
 import asyncio
+import errno
+import os
 import threading
 import time
+from contextlib import contextmanager
 from itertools import count
+from pathlib import Path
 
 import msgspec
+import pytest
 
 from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol import messages
@@ -16,19 +21,39 @@ from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.daemon.host import RunContext, SiteHost
+from fedmatch.site.daemon.outbox import Outbox
+from fedmatch.site.daemon.permissions import Permissions, create_input_reader
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.release_jobs import JobQueues
 from fedmatch.site.daemon.releases import ReleaseHandler
 from fedmatch.site.daemon.selection import SelectionResolver
-from fedmatch.site.governance.audit import AuditLog
-from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.policy import load_policy, write_policy
 from fedmatch.site.migration.steps import load_migrated_layout
+from fedmatch.site.state.site_state import SiteState
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.records import SiteLedger
-from fedmatch.site.storage.runs import RunStorage
 
 TIMEOUT_SECONDS = 300
+
+
+@contextmanager
+def fill_mirror(layout):
+    def open_unless_creating(path, flags, *arguments, open_path=os.open, **options):
+        if flags & os.O_WRONLY and Path(path).is_relative_to(layout.mirror_directory):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return open_path(path, flags, *arguments, **options)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(os, "open", open_unless_creating)
+        yield
+
+
+def create_host(layout, name, registry, create_model=None, selections=None):
+    """Call it on the event loop."""
+    state = SiteState(layout, SiteLedger(layout), registry.has_withdrawal)
+    permissions = Permissions(create_input_reader(layout, registry), state.call_disk)
+    outbox, verifier = Outbox(layout.directory, name, registry, state, permissions), RecordVerifier(layout.directory)
+    return SiteHost(name, state, registry, permissions, outbox, verifier, lambda *_: None, create_model, selections)
 
 
 class ServingSite:
@@ -36,19 +61,16 @@ class ServingSite:
 
     def __init__(self, directory, name):
         self.layout = layout = load_migrated_layout(directory)
+        self._loop = asyncio.get_running_loop()
         self.registry, self.jobs = DatasetRegistry(layout, name, 1), JobQueues(directory)
-        self.host = SiteHost(
-            name,
-            SiteLedger(layout),
-            RunStorage(layout),
-            self.registry,
-            Egress(directory, name, self.registry, AuditLog(layout)),
-            RecordVerifier(directory),
-            on_announcement=lambda *_: None,
-            create_model=None,
-            selections=SelectionResolver(layout, self.jobs),
-        )
+        self.host = create_host(layout, name, self.registry, selections=SelectionResolver(layout, self.jobs))
         self.releases = ReleaseHandler(layout, self.host, self.jobs)
+
+    def call(self, coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result(TIMEOUT_SECONDS)
+
+    def authorize_message(self, message, record):
+        return self.call(self.host.outbox.authorize_message(message, "server-1", record))
 
     async def stop_idle_workers(self):
         for digest, idle in list(self.jobs._idle_workers.items()):
@@ -68,7 +90,7 @@ class ServingSite:
 
     def send_message(self, message):
         side = message.record.request.get_side(self.host.site)
-        return self.host.handle_message(RunContext(Participant(message.record, side)), message, "server-1")
+        return self.call(self.host.handle_message(RunContext(Participant(message.record, side)), message, "server-1"))
 
     def open_run(self, record):
         """Return the site's rejection of the run, or None, once it is no longer busy."""
@@ -110,7 +132,9 @@ class SitePair:
 
     def start_site(self, name):
         async def create_site():
-            return ServingSite(self.archive.get_node_directory(name), name)
+            site = ServingSite(self.archive.get_node_directory(name), name)
+            await site.host.recover_state()
+            return site
 
         if previous := getattr(self, name):
             self.call(previous.stop_idle_workers())

@@ -49,7 +49,7 @@ def test_each_name_filters_by_its_own_source(sites, revised):
         record = sites.create_run(registration.info, FILTER)
         assert sites.rna.open_run(record) is None
         expected = anndata.read_h5ad(registration.source).obs["label"].to_numpy() == "B naive"
-        np.testing.assert_array_equal(sites.rna.host._get_selection(record)[0], expected[cell_order])
+        np.testing.assert_array_equal(sites.rna.host.checks.get_selection(record)[0], expected[cell_order])
 
 
 @pytest.mark.parametrize("restricted_name", ["cells", "revised"])

@@ -15,6 +15,7 @@ from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.releases import write_release
 from fedmatch.site.storage.sender import DatasetSender
 from fedmatch.site.storage.tombstones import write_run_tombstone
+from tests.site.daemon.serving_site import fill_mirror
 
 
 @contextmanager
@@ -64,7 +65,7 @@ def test_filter_is_frozen_only_with_every_copy_of_its_masks(sites):
 
 def test_site_starts_on_a_full_mirror_after_a_failed_delivery(sites):
     layout, request = sites.protein.layout, decode_release_request(sites.request_key("labels", "label").signed_release)
-    with fail_below(layout.mirror_directory, "replace", errno.ENOSPC):
+    with fill_mirror(layout):
         with pytest.raises(OSError, match="No space"):
             write_release(layout, request, ReleaseContent(b"labels"))
         sites.start_site("protein")

@@ -1,13 +1,16 @@
 """What a site does for a researcher whose certificate has been revoked or has expired."""
 
+import asyncio
 import time
 from datetime import timedelta
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from fedmatch.arrays import encode_arrays
 from fedmatch.pki.authority import install_crl, issue_node, revoke_node
 from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol import messages
@@ -15,24 +18,27 @@ from fedmatch.protocol.calls import CallOutput
 from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import RunCommand, RunRecord, Signed, merge_records
 from fedmatch.protocol.spec import ALGORITHM_VERSION
-from fedmatch.replication.verifier import RecordVerifier
-from fedmatch.site.daemon.host import RunContext, SiteHost
+from fedmatch.site.daemon.host import RunContext
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.records import SiteLedger
-from fedmatch.site.storage.runs import RunStorage
+from tests.site.daemon.serving_site import create_host
 
 REVOKED = "the certificate of researcher researcher is revoked"
+SCORES = encode_arrays({})
 
 
 @pytest.fixture
-def host(archive):
-    layout = load_layout(archive.get_node_directory("rna"))
-    registry = SimpleNamespace(check_not_superseded=lambda request: None, authorize_run=lambda *_, **__: None)
-    egress = SimpleNamespace(authorize_message=lambda message, *_: message)
-    model = SimpleNamespace(execute_call=lambda _: CallOutput(b"scores"))
-    ledger, verifier = SiteLedger(layout), RecordVerifier(layout.directory)
-    yield SiteHost("rna", ledger, RunStorage(layout), registry, egress, verifier, lambda *_: None, lambda *_: model)
-    ledger.close()
+def host(archive, monkeypatch):
+    async def start_host():
+        return create_host(load_layout(archive.get_node_directory("rna")), "rna", registry, lambda *_: model)
+
+    monkeypatch.setattr("fedmatch.site.governance.egress.check_message", lambda *_, **__: None)
+    registry = Mock(has_withdrawal=lambda record: False, get_revision=lambda: None)
+    model = SimpleNamespace(compute_output=AsyncMock(return_value=CallOutput(SCORES)))
+    with asyncio.Runner() as runner:
+        host = runner.run(start_host())
+        host.run = runner.run
+        yield host
+    host.ledger.close()
 
 
 @pytest.fixture
@@ -62,7 +68,7 @@ def revoke_researcher(archive):
 
 
 def send_message(host, message):
-    return host.handle_message(RunContext(Participant(message.record, "rna")), message, "server-1")
+    return host.run(host.handle_message(RunContext(Participant(message.record, "rna")), message, "server-1"))
 
 
 @pytest.mark.parametrize("has_time", [False, True])
@@ -70,7 +76,7 @@ def test_revoked_key_removes_no_result_but_its_successor_does(archive, host, suc
     revoke_researcher(archive)
     removal = create_removal(archive, succeeded, time.time() if has_time else 0.0)
     assert isinstance(send_message(host, messages.Merge(removal)), messages.Rejected)
-    assert host.store_records([removal]) == [succeeded]
+    assert host.run(host.merge_records([removal])) == [succeeded]
     assert host.storage.has_result(succeeded.run_id)
 
     (archive.directory / "key.pem").unlink()
@@ -83,7 +89,7 @@ def test_revoked_key_removes_no_result_but_its_successor_does(archive, host, suc
 def test_removal_that_preceded_the_revocation_is_carried_out(archive, host, succeeded):
     removal = create_removal(archive, succeeded, time.time() - 60)
     revoke_researcher(archive)
-    host.store_records([removal])
+    host.run(host.merge_records([removal]))
     assert not host.storage.has_result(succeeded.run_id)
 
 
@@ -101,9 +107,9 @@ def test_revocation_stops_a_round_in_progress(archive, host, succeeded):
     first, second = (
         messages.Step(messages.Position(record.run_id, 0, record.get_parent_version(0), index), b"") for index in (0, 1)
     )
-    assert host.handle_message(context, first, "server-1").arrays == b"scores"
+    assert host.run(host.handle_message(context, first, "server-1")).arrays == SCORES
     revoke_researcher(archive)
-    assert host.handle_message(context, second, "server-1") == messages.Rejected("refused", REVOKED)
+    assert host.run(host.handle_message(context, second, "server-1")) == messages.Rejected("refused", REVOKED)
 
 
 def test_result_of_a_revoked_researcher_can_be_replayed(archive, host, succeeded):

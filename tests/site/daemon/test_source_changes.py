@@ -116,12 +116,12 @@ def test_admitted_run_keeps_its_cells_through_an_edit_and_the_loss_of_a_disk(sit
     sites.rna.prepare_dataset("cells")
     record = sites.create_run(rna_where=FILTER)
     assert sites.rna.open_run(record) is None
-    expected = sites.rna.host._get_selection(record)[0]
+    expected = sites.rna.host.checks.get_selection(record)[0]
     import_columns(sites, source_path, label=swap_labels)
     shutil.rmtree(sites.rna.layout.data_directory)
     sites.start_site("rna")
     assert sites.rna.open_run(record) is None
-    np.testing.assert_array_equal(sites.rna.host._get_selection(record)[0], expected)
+    np.testing.assert_array_equal(sites.rna.host.checks.get_selection(record)[0], expected)
 
 
 def test_new_run_selects_metacells_by_their_current_labels_and_an_earlier_run_keeps_its_own(sites, source_path):
@@ -129,11 +129,11 @@ def test_new_run_selects_metacells_by_their_current_labels_and_an_earlier_run_ke
     import_columns(sites, source_path, mixed=values)
     earlier = sites.create_run(rna_where=cell_filter)
     assert sites.rna.open_run(earlier) is None
-    earlier_mask = sites.rna.host._get_selection(earlier)[1]
+    earlier_mask = sites.rna.host.checks.get_selection(earlier)[1]
     import_columns(sites, source_path, mixed=np.char.replace(values, "c", "b"), copy=lambda table: table["mixed"])
     later, reference = (sites.create_run(rna_where=CellFilter(column, ("a",))) for column in ("mixed", "copy"))
     assert sites.rna.open_run(later) is sites.rna.open_run(reference) is None
-    masks = [sites.rna.host._get_selection(record)[1].tolist() for record in (earlier, later, reference)]
+    masks = [sites.rna.host.checks.get_selection(record)[1].tolist() for record in (earlier, later, reference)]
     assert earlier_mask.tolist() == masks[0] != masks[1] == masks[2]
 
 

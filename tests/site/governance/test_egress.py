@@ -70,10 +70,10 @@ def test_each_policy_key_stops_arrays(sites, site, message_type, key, monkeypatc
     message = messages.StepOutput(position, data, False, compute_digest(data))
     if message_type is messages.Accepted:
         message = messages.Accepted(position, "0" * 64, message)
-    assert site.host.egress.authorize_message(message, "server-1", record) == message
+    assert site.authorize_message(message, record) == message
     forbid_key(site, key)
     with pytest.raises(RejectionError, match="policy"):
-        site.host.egress.authorize_message(message, "server-1", record)
+        site.authorize_message(message, record)
 
 
 @pytest.mark.parametrize("key", MESSAGE_RULES[PlainRelease].policy_keys)
@@ -82,11 +82,11 @@ def test_each_policy_key_stops_a_release(sites, site, key):
     request = create_release_request(record.run_id, record.commits[-1].version, "rna", kind, ("name",))
     site.edit_policy(released_labels=("name",), cell_columns=("name",), released_genes=("name",))
     site.edit_policy(released_gene_profiles=("*",), released_marker_profiles=("*",))
-    site.host.egress.authorize_release(request, record)
+    site.host.outbox.check_release(request, record)
     release = PlainRelease(sites.sign_statement(request), None, None, is_cell_column=kind == "labels")
     forbid_key(site, key)
     with pytest.raises((PolicyError, RejectionError), match="policy"):
-        site.host.egress.authorize_message(release, "server-1", record)
+        site.authorize_message(release, record)
 
 
 def test_profile_that_the_policy_has_forbidden_since_its_computation_does_not_leave(sites, site):
@@ -95,9 +95,7 @@ def test_profile_that_the_policy_has_forbidden_since_its_computation_does_not_le
     content = ReleaseContent(b"", version=CONTENT_VERSION, feature_names=genes)
     site.edit_policy(released_gene_profiles=genes[:1])
     with pytest.raises(PolicyError, match="no longer allows 1 of the features"):
-        site.host.egress.authorize_message(
-            PlainRelease(sites.sign_statement(request), None, content), "server-1", record
-        )
+        site.authorize_message(PlainRelease(sites.sign_statement(request), None, content), record)
 
 
 @pytest.mark.parametrize("key", MESSAGE_RULES[messages.Catalog].policy_keys)

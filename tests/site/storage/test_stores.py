@@ -9,11 +9,12 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.messages import Rejected
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.site.export import load_result
-from fedmatch.site.governance.audit import AuditEntry, AuditLog, read_audit_entries
+from fedmatch.site.governance.audit import AuditEntry, read_audit_entries
 from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.releases import create_release_store, write_release
 from fedmatch.site.storage.replays import create_loss_error, write_replay_failures
+from fedmatch.site.storage.segments import create_audit_store, encode_line, write_logged_lines
 from fedmatch.site.storage.stores import repair_site_files, repair_stored_files
 from fedmatch.transport.config import NodeConfig
 from tests.archives.archive import extract_archive
@@ -44,11 +45,9 @@ def test_a_site_survives_the_loss_of_each_disk_in_turn(tmp_path, release):
 
 @pytest.mark.parametrize("disk", ["data", "mirror"])
 def test_a_changed_audit_line_is_replaced_by_its_intact_copy(layout, disk):
-    log = AuditLog(layout)
     fields = {"kind": "scores", "server": "hub", "recipient": "south", "content": {}, "digest": ""}
     expected = [AuditEntry(byte_count=byte_count, **fields) for byte_count in range(3)]
-    for entry in expected:
-        log.append_entry(entry)
+    write_logged_lines(create_audit_store(layout), "0", tuple(map(encode_line, expected)))
     (path,) = layout.directory.glob(f"{disk}/audit/*")
     content = path.read_bytes()
     path.write_bytes(content.replace(b'"byte_count":1', b'"byte_count":9'))

@@ -42,10 +42,10 @@ class AtlasSender:
         self._get_superseded_datasets = get_superseded_datasets
 
     async def handle_message(self, message: _Request, server: str) -> messages.SiteToServer:
-        egress, record = self._host.egress, None
+        outbox, record = self._host.outbox, None
         try:
             if isinstance(message, messages.ComputeAtlasSummary):
-                return await asyncio.to_thread(egress.authorize_message, await self._compute_summary(message), server)
+                return await outbox.authorize_message(await self._compute_summary(message), server)
             job, dataset = await asyncio.to_thread(self._authorize_populations, message)
             record = await asyncio.to_thread(self._host.ledger.read_record, job.run_id)
             result = await self._jobs.poll_job(job, QueueKey("populations", bool(job.request.features)))
@@ -55,7 +55,7 @@ class AtlasSender:
                 if isinstance(reply, ReleaseContent)
                 else reply
             )
-            return await asyncio.to_thread(egress.authorize_message, plain, server)
+            return await outbox.authorize_message(plain, server)
         except RejectionError as error:
             rejection = messages.Rejected(error.kind, str(error))
         except (PolicyError, SignatureError) as error:
@@ -68,7 +68,7 @@ class AtlasSender:
             _LOGGER.error("cannot handle a release of an atlas: %s", error)
             rejection = messages.Rejected("unavailable", "a disk operation failed")
         # The audit entry of a refused column needs a run's record.
-        return await asyncio.to_thread(egress.authorize_message, rejection, server, record)
+        return await outbox.authorize_message(rejection, server, record)
 
     def _find_dataset(self, key: str, name: str) -> tuple[AtlasRecord, AtlasDataset, str]:
         """Return the site's part, and the dataset `name` in it with its digest."""

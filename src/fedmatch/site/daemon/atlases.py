@@ -88,7 +88,7 @@ class AtlasHandler:
             return messages.Rejected("unavailable", "a disk operation failed")
 
     def _write_part(self, key: str, received: AtlasRecord | None) -> AtlasRecord | None:
-        with self._host.disk_timer.track_operation():
+        with self._host.state.disk_timer.track_operation():
             stored = self._store.read_file(key)
             if received is None:
                 return stored

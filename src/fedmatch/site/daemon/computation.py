@@ -19,7 +19,7 @@ from fedmatch.results.encoding import encode_result
 class RunModel(Protocol):
     """A site's side of one run."""
 
-    def execute_call(self, call: calls.Call) -> calls.CallOutput: ...
+    async def compute_output(self, call: calls.Call) -> calls.CallOutput: ...
 
 
 def create_model(

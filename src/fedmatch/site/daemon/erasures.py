@@ -56,6 +56,8 @@ class ErasureWorker:
         self._layout, self._host, self._catch_up, self._on_change = layout, host, catch_up, on_change
         self._changes = ChangeDetector([layout.directory / name for name in DIRECTORY_NAMES])
         self._cursor = Cursor()
+        self._last_page: dict[str, RunRecord] = {}
+        """A record is in every page until the log has been applied."""
         self._next_cleanup_time = self._next_sweep_time = 0.0
         self._removed_run_ids: set[str] = set()
         self._unpublished_run_ids: set[str] = set()
@@ -99,8 +101,9 @@ class ErasureWorker:
         while True:
             page = self._host.ledger.read_page(self._cursor, self._host.site)
             for record in page.records:
-                self._update_run(record)
-            self._cursor = page.cursor
+                if record != self._last_page.get(record.run_id):
+                    self._update_run(record)
+            self._cursor, self._last_page = page.cursor, {record.run_id: record for record in page.records}
             if page.is_last:
                 break
         if missing_keys := self._catch_up.reported_withdrawals - (self._catch_up.local_withdrawals or frozenset()):
@@ -152,7 +155,7 @@ class ErasureWorker:
         for key in (keys := read_withdrawal_keys(self._layout)):
             tokens.setdefault(key.dataset_digest, set()).add(key.token)
         if tokens != self._tokens:
-            self._cursor = Cursor()
+            self._cursor, self._last_page = Cursor(), {}
         self._pending_run_ids |= run_ids - self._removed_run_ids
         self._removed_run_ids, self._tokens = run_ids, tokens
         self._host.registry.overcounting_digests = read_registry(self._layout).overcounting_digests

@@ -93,7 +93,7 @@ class ServerLinks:
         """Those of the site's unfinished runs and replays. Only their failure has to be noticed quickly."""
         self._announced_run_ids: set[str] = set()
         restrictions = RestrictionTracker(layout, self._reload_catalog)
-        self.catch_up = CatchUp(layout, host.site, host.ledger, self._members, restrictions)
+        self.catch_up = CatchUp(layout, host.site, host.ledger.index, self._members, restrictions)
 
     def _reload_catalog(self) -> None:
         self._host.registry.reload_catalog()
@@ -148,11 +148,12 @@ class ServerLinks:
 
     def restart_catch_up(self) -> None:
         self.catch_up.reset_records()
+        self._host.ledger.reset_cursors()
         for link in self.links.values():
             link.connection.close("the ledger was replaced")
 
     def _notify_server(self, link: ServerLink, message: messages.SiteToServer) -> None:
-        link.connection.notify(self._host.egress.authorize_message(message, link.name))
+        link.connection.notify(self._host.outbox.authorize_control_message(message))
 
     def announce_record(self, run_id: str, message: messages.RecordsChanged) -> None:
         """Send `message` to the servers that hold the run."""
@@ -255,13 +256,13 @@ class ServerLinks:
                 await self._exchange_withdrawals(link)
 
     async def _store_records(self, records: Sequence[RunRecord], peer_cursor: tuple[str, messages.Cursor]) -> None:
-        await asyncio.to_thread(self._host.store_records, records, peer_cursor)
+        await asyncio.shield(self._host.merge_records(records, peer_cursor))  # The end of a link cancels its pull.
 
     async def _serve_server(self, connection: Connection) -> None:
         host = self._host
         puller = RecordPuller(connection, host.site, host.ledger, host.verifier, self._store_records)
         link = self.links[connection.peer.name] = ServerLink(connection, puller)
-        connection.authorize_call = lambda message: host.egress.authorize_message(message, link.name)
+        connection.authorize_call = host.outbox.authorize_control_message
         connection.is_needed = lambda: self._is_needed(link.name)
         pull_task = asyncio.create_task(self._replicate_continuously(link))
         self.catch_up.note_connection(link.name)
@@ -281,7 +282,7 @@ class ServerLinks:
             case messages.RecordsChanged():
                 link.puller.request_pull()
             case messages.Pull():
-                return self._host.egress.authorize_message(await self._read_page(link, message.cursor), link.name)
+                return self._host.outbox.authorize_control_message(await self._read_page(link, message.cursor))
             case _:
                 return await self._handle_request(link, message)
         return None
@@ -302,8 +303,7 @@ class ServerLinks:
         def is_held(run_id: str) -> bool:
             return link.name in self._members.placement.get_holders(run_id)
 
-        with host.disk_timer.track_operation():
-            page = await asyncio.to_thread(host.ledger.read_page, cursor, host.site, is_held)
+        page = await host.state.call_disk(host.ledger.read_page, cursor, host.site, is_held)
         if progress.membership_version != self._members.membership.version:
             progress = progress._replace(is_caught_up=False, has_all_records=False)
         return replace(page, **progress._asdict())

@@ -12,7 +12,7 @@ from fedmatch.datasets.prepared import FORMAT_VERSION, PreparedDataset
 from fedmatch.errors import FedmatchError, NotFoundError, PolicyError, is_transient_error
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Catalog, DatasetInfo
-from fedmatch.protocol.records import RunRequest
+from fedmatch.protocol.records import RunRecord, RunRequest
 from fedmatch.protocol.spec import MIN_LINK_COUNT, Side, Spec
 from fedmatch.site.daemon.cell_integrity import CellMonitor
 from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
@@ -82,6 +82,15 @@ class DatasetRegistry:
     def list_datasets(self) -> list[DatasetInfo]:
         """Return the current version of each dataset, oldest first."""
         return [registration.info for registration in self._registrations]
+
+    def get_revision(self) -> object:
+        """Return a value that changes with everything in memory on which `authorize_run` depends."""
+        return self._registrations, len(self.suspended_digests), self.overcounting_digests
+
+    def has_withdrawal(self, record: RunRecord) -> bool:
+        """Return whether a donor has been withdrawn from this site's dataset in the run."""
+        request = record.request
+        return bool(list_withdrawals(self._layout, request.spec.get_dataset(request.get_side(self._site))))
 
     def report_damage(self, digest: str) -> None:
         self._monitor.report_damage(digest)
@@ -188,7 +197,6 @@ class DatasetRegistry:
         return dataset
 
     def _open_dataset(self, info: DatasetInfo, spec: Spec) -> PreparedDataset:
-        """The tombstones are read for every message, so that a withdrawal takes effect at once."""
         if info.digest in self.suspended_digests or list_withdrawals(self._layout, info.digest):
             raise RejectionError(
                 "failed",

@@ -68,7 +68,7 @@ class ReleaseHandler:
         except (OSError, InputError) as error:
             _LOGGER.error("cannot handle a release: %s", error)
             reply = messages.Rejected("unavailable", "a disk operation failed")
-        return self._host.egress.authorize_message(reply, server)
+        return self._host.outbox.authorize_control_message(reply)
 
     def _verify_request(self, signed_release: Signed, *, is_sender: bool) -> tuple[ReleaseRequest, RunRecord]:
         signer = self._host.verifier.verify_signed(signed_release, require_current=True)
@@ -95,7 +95,7 @@ class ReleaseHandler:
 
     def _authorize_request(self, signed_release: Signed, signed_key: Signed) -> tuple[ReleaseJob, RunRecord]:
         request, record = self._verify_request(signed_release, is_sender=True)
-        allowed = self._host.egress.authorize_release(request, record)
+        allowed = self._host.outbox.check_release(request, record)
         verify_recipient_key(self._layout.directory, signed_key, self._get_partner(record), request.digest)
         registry = self._host.registry
         info, rules = registry.find_registration(record.request).info, registry.get_rules(record.request)
@@ -120,7 +120,7 @@ class ReleaseHandler:
             if isinstance(result, ReleaseContent)
             else result
         )
-        return await asyncio.to_thread(self._host.egress.authorize_message, reply, server, record)
+        return await self._host.outbox.authorize_message(reply, server, record)
 
     async def _create_key(self, signed_release: Signed) -> messages.ReleaseKey:
         request, _ = await asyncio.to_thread(self._verify_request, signed_release, is_sender=False)
@@ -154,7 +154,7 @@ class ReleaseHandler:
     def _recover_releases(self) -> None:
         """List in their records the releases that a kill or an earlier release of fedmatch left without a time."""
         for run_id, digests in list_release_digests(self._layout).items():
-            self._host.run_repair(partial(self._recover_run_releases, run_id, digests))
+            self._host.queue_repair(partial(self._recover_run_releases, run_id, digests))
 
     def _recover_run_releases(self, run_id: str, digests: set[str]) -> None:
         if (record := self._host.ledger.read_record(run_id)) is None:

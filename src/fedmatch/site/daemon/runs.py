@@ -1,10 +1,10 @@
 """The open runs of a site, and the queueing of their requests."""
 
 import asyncio
+import time
 from collections.abc import Callable
-from concurrent.futures import Future
 from dataclasses import dataclass, field
-from functools import partial
+from typing import get_args
 
 from prometheus_client import Gauge, Summary
 
@@ -12,14 +12,12 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import RunRequest
 from fedmatch.site.daemon.admission import Admission, Footprint, Lease, estimate_footprint
-from fedmatch.site.daemon.executor import RunExecutor
 from fedmatch.site.daemon.host import RunContext, SiteHost
 from fedmatch.transport.connection import Connection
 
-_FLUSH_THREAD_COUNT = 4
-"""Threads for steps beyond the number of cores, which keep those busy while flushes are in progress."""
 _OPEN_RUNS = Gauge("fedmatch_site_open_runs", "Runs that hold memory at this site.")
-_STEP_SECONDS = Summary("fedmatch_site_step_seconds", "Time spent on requests, without queueing.", ["message"])
+_STEP_SECONDS = Summary("fedmatch_site_step_seconds", "Time from the start of a request to its reply.", ["message"])
+_STEP_SECONDS_BY_TYPE = {item: _STEP_SECONDS.labels(item.__name__) for item in get_args(messages.RunMessage)}
 
 
 @dataclass
@@ -30,24 +28,13 @@ class _OpenRun:
 
 
 class RunQueue:
-    """Executes one request of each run at a time. Results have their own threads, so no step waits behind one."""
+    """Executes one request of each run at a time."""
 
-    def __init__(self, host: SiteHost, thread_count: int) -> None:
+    def __init__(self, host: SiteHost) -> None:
         self.admission = Admission()
         self._host = host
         self._runs: dict[str, _OpenRun] = {}
-        self._step_executor = RunExecutor(thread_count + _FLUSH_THREAD_COUNT)
-        self._result_executor = RunExecutor(max(thread_count, 2))
         _OPEN_RUNS.set_function(lambda: len(self._runs))
-
-    def list_slow_runs(self, min_seconds: float) -> tuple[str, ...]:
-        """Return the runs whose current request has been executing for longer than `min_seconds`."""
-        return *self._step_executor.list_slow_runs(min_seconds), *self._result_executor.list_slow_runs(min_seconds)
-
-    def is_stalled(self, min_seconds: float) -> bool:
-        """Return whether slow runs occupy all threads for steps, or all threads for results."""
-        executors = self._step_executor, self._result_executor
-        return any(len(executor.list_slow_runs(min_seconds)) == executor.thread_count for executor in executors)
 
     def close_run(self, connection: Connection, message: messages.Close) -> None:
         self.release_leases(connection, message.run_id)
@@ -75,19 +62,19 @@ class RunQueue:
     async def handle_message(self, connection: Connection, message: messages.RunMessage) -> messages.SiteToServer:
         server, is_granted = connection.peer.name, True
         if isinstance(message, messages.Open):
-            self._request_lease(connection, message, (decision := Future[bool]()).set_result)
-            is_granted = await asyncio.shield(asyncio.wrap_future(decision))
+            self._request_lease(connection, message, (decision := asyncio.Future[bool]()).set_result)
+            is_granted = await asyncio.shield(decision)
         run = self._find_run(connection, message, is_granted)
         if isinstance(run, messages.Rejected):
-            return self._host.egress.authorize_message(run, server)
+            return self._host.outbox.authorize_control_message(run)
         run.request_count += 1
         try:
             if isinstance(message, messages.Merge) and message.proposal is None:
                 # A researcher's request waits for the reply, so it must not queue behind a step.
                 side = message.record.request.get_side(self._host.site)
-                return await self._queue_message(RunContext(Participant(message.record, side)), message, server)
+                return await self._execute_message(RunContext(Participant(message.record, side)), message, server)
             async with run.lock:
-                return await self._queue_message(run.context, message, server)
+                return await self._execute_message(run.context, message, server)
         finally:
             run.request_count -= 1
             self._free_unused_run(run.context.participant.record.run_id)
@@ -121,15 +108,10 @@ class RunQueue:
             return self._runs[run_id]
         return messages.Rejected("out_of_sync", f"run {run_id} is not open")
 
-    async def _queue_message(
+    async def _execute_message(
         self, context: RunContext, message: messages.RunMessage, server: str
     ) -> messages.SiteToServer:
-        task = partial(self._execute_message, context, message, server)
-        if isinstance(message, messages.Merge):  # It is a single small write, and a submit waits for it.
-            return await asyncio.to_thread(task)
-        executor = self._result_executor if isinstance(message, messages.Finish) else self._step_executor
-        return await asyncio.wrap_future(executor.submit_task(context.participant.record, task))
-
-    def _execute_message(self, context: RunContext, message: messages.RunMessage, server: str) -> messages.SiteToServer:
-        with _STEP_SECONDS.labels(type(message).__name__).time():
-            return self._host.handle_message(context, message, server)
+        start_time = time.monotonic()
+        reply = await self._host.handle_message(context, message, server)
+        _STEP_SECONDS_BY_TYPE[type(message)].observe(time.monotonic() - start_time)
+        return reply

@@ -14,6 +14,7 @@ from fedmatch.errors import FedmatchError, InputError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
+from fedmatch.replication.ledger import LedgerError
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.daemon.atlas_releases import AtlasSender
 from fedmatch.site.daemon.atlases import AtlasHandler
@@ -21,6 +22,8 @@ from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.links import ServerLink, ServerLinks
 from fedmatch.site.daemon.memory import free_erased_datasets
+from fedmatch.site.daemon.outbox import Outbox
+from fedmatch.site.daemon.permissions import Permissions, create_input_reader
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.release_jobs import JobQueues
 from fedmatch.site.daemon.releases import ReleaseHandler
@@ -28,15 +31,13 @@ from fedmatch.site.daemon.runs import RunQueue
 from fedmatch.site.daemon.scrubber import Scrubber
 from fedmatch.site.daemon.selection import SelectionResolver
 from fedmatch.site.daemon.workers.pool import WorkerPool
-from fedmatch.site.governance.audit import AuditLog
-from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.message_rules import get_message_rule
 from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.migration.successors import replace_weak_floors
+from fedmatch.site.state.site_state import SiteState
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.replays import write_replay_failures
-from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.stores import list_stores
 from fedmatch.system import count_cores, get_default_thread_count
 from fedmatch.transport.events import wait_for_event
@@ -51,7 +52,6 @@ _Result = TypeVar("_Result")
 
 class _Site:
     def __init__(self, layout: SiteLayout, ledger: SiteLedger) -> None:
-        ledger.restore_records()
         self._layout = layout
         self._is_changed, self._are_files_changed = asyncio.Event(), asyncio.Event()
         self._written_replay_failures: dict[str, messages.Rejected] | None = None
@@ -61,16 +61,18 @@ class _Site:
         thread_count = layout.config.thread_count or get_default_thread_count()
         site = read_identity(layout.directory).name
         registry = DatasetRegistry(layout, site, thread_count)
+        self._state = state = SiteState(layout, ledger, registry.has_withdrawal)
+        permissions = Permissions(create_input_reader(layout, registry), state.call_disk)
         self._jobs = jobs = JobQueues(layout.directory)
         self._workers = WorkerPool(layout, registry, thread_count)
         self._host = SiteHost(
             site,
-            ledger,
-            RunStorage(layout),
+            state,
             registry,
-            Egress(layout.directory, site, registry, AuditLog(layout)),
+            permissions,
+            Outbox(layout.directory, site, registry, state, permissions),
             RecordVerifier(layout.directory),
-            on_announcement=lambda *change: self._call_on_loop(lambda: self._servers.announce_record(*change)),
+            on_announcement=lambda *change: self._servers.announce_record(*change),
             create_model=self._workers.create_model,
             selections=SelectionResolver(layout, jobs),
         )
@@ -82,7 +84,7 @@ class _Site:
         self._atlas_sender = AtlasSender(
             layout, self._host, jobs, lambda: self._catch_up.restrictions.superseded_datasets
         )
-        self._queue = RunQueue(self._host, thread_count)
+        self._queue = RunQueue(self._host)
         self._servers: ServerLinks = ServerLinks(
             layout,
             self._host,
@@ -100,6 +102,14 @@ class _Site:
             self._loop.call_soon_threadsafe(callback)
 
     async def serve(self) -> None:
+        await self._host.recover_state()
+        try:
+            await self._serve_continuously()
+        except asyncio.CancelledError:
+            await self._state.apply_log()  # Not needed for safety; a stopped site then has an empty log.
+            raise
+
+    async def _serve_continuously(self) -> None:
         ErasureWorker(
             self._layout, self._host, self._catch_up, lambda: self._call_on_loop(self._is_changed.set)
         ).start_thread()
@@ -109,27 +119,28 @@ class _Site:
         await asyncio.gather(
             self._report_continuously(),
             self._follow_files(),
+            self._state.apply_continuously(),
             self._atlases.complete_parts(),
             free_erased_datasets(self._host.registry, self._queue, self._jobs, self._workers),
             self._servers.dial_continuously(),
         )
 
     async def _call_disk(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
-        with self._host.disk_timer.track_operation():
+        with self._state.disk_timer.track_operation():
             return await asyncio.to_thread(function, *arguments)
 
     def _get_status(self) -> messages.SiteStatus:
-        config, disk_seconds = self._layout.config, self._host.disk_timer.get_longest_seconds()
+        config, disk_seconds = self._layout.config, self._state.get_blocked_seconds()
         deadline_seconds = config.round_deadline_seconds
         links = {name: link for name, link in self._links.items() if link.server_status.is_ledger_available}
         return messages.SiteStatus(
             servers={name: link.is_ready for name, link in links.items()},
             max_open_runs=self._queue.admission.max_weight,
-            is_stalled=disk_seconds > deadline_seconds or self._queue.is_stalled(deadline_seconds),
+            is_stalled=disk_seconds > deadline_seconds or self._workers.is_stalled(deadline_seconds),
             missing_results=self._host.replays.list_due_runs(),
             version=messages.NODE_VERSION,
             is_disk_blocked=disk_seconds > min(_BLOCKED_DISK_SECONDS, deadline_seconds / 2),
-            slow_runs=self._queue.list_slow_runs(deadline_seconds),
+            slow_runs=self._workers.list_slow_runs(deadline_seconds),
             declined_runs={name: runs for name, link in links.items() if (runs := link.server_status.declined_runs)},
             configured_servers=tuple(server.name for server in config.servers),
             catch_up_reason=self._catch_up.describe_wait(),
@@ -203,8 +214,8 @@ class _Site:
         if link.sent_catalog is catalog:
             return
         try:
-            message = await self._call_disk(self._host.egress.authorize_message, catalog, link.connection.peer.name)
-        except OSError as error:
+            message = await self._host.outbox.authorize_message(catalog, link.name)
+        except (LedgerError, OSError) as error:
             _LOGGER.error("cannot publish the catalog, because the audit log is not writable: %s", error)
             link.is_catalog_outdated = self._has_unpublished_change
         else:
@@ -254,13 +265,13 @@ class _Site:
             case messages.Open():
                 return await self._open_run(link, message, rejection)
             case _ if rejection:
-                return self._host.egress.authorize_message(rejection, link.name)
+                return self._host.outbox.authorize_control_message(rejection)
             case messages.GetReleaseKey() | messages.ComputeRelease() | messages.Release():
                 return await self._releases.handle_message(message, link.name)
             case messages.ComputeAtlasSummary() | messages.ComputePopulations():
                 return await self._atlas_sender.handle_message(message, link.name)
             case messages.ListAtlases() | messages.MergeAtlas() | messages.GetAtlasProgress():
-                return self._host.egress.authorize_message(await self._atlases.handle_message(message), link.name)
+                return self._host.outbox.authorize_control_message(await self._atlases.handle_message(message))
             case _ if isinstance(message, messages.RunMessage):
                 return await self._queue.handle_message(link.connection, message)
             case _:

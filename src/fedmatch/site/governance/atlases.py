@@ -10,7 +10,7 @@ from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, RunProgress, get_run_
 from fedmatch.site.governance.policy import Policy, is_allowed, load_policy
 from fedmatch.site.storage.atlases import create_alignment_store, list_atlas_parts
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.records import SiteLedger
+from fedmatch.site.storage.records import RecordReader
 
 
 class AtlasSummary(msgspec.Struct, frozen=True):
@@ -52,11 +52,11 @@ def _get_state(atlas: AtlasRecord, progress: list[RunProgress], is_aligned: bool
 
 
 def _summarize_part(
-    atlas: AtlasRecord, site: str, policy: Policy, ledger: SiteLedger, is_aligned: bool
+    atlas: AtlasRecord, site: str, policy: Policy, records: RecordReader, is_aligned: bool
 ) -> AtlasSummary:
     progress, missing = list[RunProgress](), dict[str, dict[str, list[str]]]()
     for run in atlas.runs:
-        record = ledger.read_merged_record(run.run_id)
+        record = records.read_record(run.run_id)
         progress.append(get_run_progress(run, record) if record else RunProgress())
         if atlas.actions:
             continue
@@ -78,10 +78,10 @@ def summarize_atlases(layout: SiteLayout) -> list[AtlasSummary]:
         policy = Policy()
     newest = {(part.header.researcher, part.header.name): part for part in list_atlas_parts(layout)}
     site, alignments = read_identity(layout.directory).name, create_alignment_store(layout)
-    with closing(SiteLedger(layout, is_owner=False)) as ledger:
+    with closing(RecordReader(layout)) as records:
         return [
             _summarize_part(
-                part, site, policy, ledger, not part.header.settings.has_embedding or alignments.has_file(part.key)
+                part, site, policy, records, not part.header.settings.has_embedding or alignments.has_file(part.key)
             )
             for part in newest.values()
         ]

@@ -6,7 +6,6 @@ The serving process publishes them. A stopped directory may be a copy, so its co
 import time
 from collections.abc import Callable, Sequence, Set
 from contextlib import suppress
-from typing import cast
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.signatures import read_identity
@@ -17,10 +16,8 @@ from fedmatch.protocol.restrictions import (
     merge_restrictions,
 )
 from fedmatch.replication.quorum import has_majority
-from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.donors.tokens import read_withdrawal_keys
-from fedmatch.site.governance.audit import AuditLog
-from fedmatch.site.governance.egress import Egress
+from fedmatch.site.governance.egress import check_control_message
 from fedmatch.site.governance.restriction_keys import (
     compute_directory_subject,
     read_dataset_removals,
@@ -78,8 +75,7 @@ def _confirm_erasures(
     while True:
         expected, request, has_process = create_message(), messages.Withdrawals(), is_serving(layout.directory)
         if may_publish and not has_process:
-            egress = Egress(layout.directory, site, DatasetRegistry(layout, site, 1), AuditLog(layout))
-            request = cast(messages.Withdrawals, egress.authorize_message(expected, "servers"))
+            check_control_message(request := expected)
         replies = servers.broadcast_to_holders(key, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
         if _is_quorum(servers, key, {name for name, reply in replies.items() if _includes(reply, expected)}):
             return

@@ -1,4 +1,4 @@
-"""The one function through which every message leaves a site."""
+"""Checks each message that leaves a site against its policy and schema, and describes it for the audit log."""
 
 from pathlib import Path
 from typing import Any, Protocol, assert_never
@@ -26,6 +26,21 @@ from fedmatch.site.governance.message_rules import PlainRelease, get_message_rul
 _SENT_BYTES = Counter("fedmatch_released_bytes", "Bytes that have left this site, by kind.", ["kind"])
 
 
+OutgoingMessage = messages.SiteToServer | PlainRelease | PlainSummary | PlainPopulations
+
+
+def get_step_output(message: OutgoingMessage) -> messages.StepOutput | None:
+    """Return the arrays of a round that `message` is or carries."""
+    return message if isinstance(message, messages.StepOutput) else getattr(message, "next_output", None)
+
+
+def check_control_message(message: messages.SiteToServer) -> None:
+    """Raise `TypeError` unless `message` may leave without a check of the policy and without an audit entry."""
+    rule = get_message_rule(message)
+    if not (rule.may_leave and (rule.audit_kind is None or isinstance(message, messages.Rejected))):
+        raise TypeError(f"{type(message).__name__} cannot leave a site as a control message")
+
+
 class AuditSink(Protocol):
     def append_entry(self, entry: AuditEntry) -> None: ...
 
@@ -36,13 +51,15 @@ class Egress:
 
     def authorize_message(
         self,
-        message: messages.SiteToServer | PlainRelease | PlainSummary | PlainPopulations,
+        message: OutgoingMessage,
         server: str,
         record: RunRecord | None = None,
+        metacell_count: int | None = None,
     ) -> messages.SiteToServer:
         """Return `message` for sending to `server`, after the policy has allowed it and the audit log has stored it.
 
         The row of its type in `MESSAGE_RULES` selects the check. Raise `TypeError` if no row lets it leave.
+        `metacell_count` is a current result of `authorize_arrays`, with which the arrays of a round need no file.
         """
         rule = get_message_rule(message)
         if not rule.may_leave:
@@ -50,10 +67,10 @@ class Egress:
         outgoing: Any = message
         match rule.audit_kind:
             case "arrays":
-                self._audit_arrays(outgoing, server, record)
+                self._audit_arrays(outgoing, server, record, metacell_count)
             case "opening":
                 self._audit_refusal(outgoing, server, record)
-                self._audit_arrays(outgoing, server, record)
+                self._audit_arrays(outgoing, server, record, metacell_count)
             case "release":
                 outgoing = self._encrypt_release(outgoing, server, record)
             case "refusal":
@@ -72,6 +89,10 @@ class Egress:
             case _:
                 assert_never(rule.audit_kind)
         return outgoing
+
+    def authorize_arrays(self, record: RunRecord) -> int:
+        """Return the number of shared meta-cells; raise `RejectionError` unless the run's arrays may leave."""
+        return self._registry.authorize_run(record.request).shared_metacell_count
 
     def authorize_release(self, request: ReleaseRequest, record: RunRecord) -> ReleaseRequest:
         """Return the request with the names that may leave, or raise `PolicyError` or `RejectionError`."""
@@ -155,13 +176,13 @@ class Egress:
         self._append_entry("refusal", reason.encode(), content, server, "researchers", **fields)
 
     def _audit_arrays(
-        self, message: messages.StepOutput | messages.Opened | messages.Accepted, server: str, record: RunRecord | None
+        self, message: OutgoingMessage, server: str, record: RunRecord | None, metacell_count: int | None
     ) -> None:
-        if (output := message if isinstance(message, messages.StepOutput) else message.next_output) is None:
+        if (output := get_step_output(message)) is None:
             return
         if record is None or record.run_id != output.position.run_id:
             raise ValueError(f"arrays of run {output.position.run_id} need that run's record")
-        dataset = self._registry.authorize_run(record.request)
+        metacell_count = metacell_count or self.authorize_arrays(record)
         arrays = decode_arrays(output.arrays)
         try:
             check_message(
@@ -169,7 +190,7 @@ class Egress:
                 output.position.round_index,
                 output.position.step_index,
                 output.is_summary,
-                metacell_count=dataset.shared_metacell_count,
+                metacell_count=metacell_count,
                 link_count=len(record.request.spec.links),
             )
         except InputError as error:

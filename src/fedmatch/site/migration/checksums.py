@@ -24,7 +24,7 @@ from fedmatch.site.storage.datasets import get_dataset_directories, lock_dataset
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.runs import RunStorage
-from fedmatch.site.storage.segments import create_audit_store
+from fedmatch.site.storage.segments import LOG_SUFFIX, create_audit_store
 from fedmatch.storage.files import lock_file, write_file
 
 
@@ -51,8 +51,8 @@ def seal_audit_segments(layout: SiteLayout) -> None:
     """Rewrite the segments of releases 0.1.0 and 0.2.0 with the checksums that reading gives their lines."""
     store = create_audit_store(layout)
     for name in store.list_names():
-        if any(map(_starts_without_checksum, store.get_paths(name))):
-            with lock_file(store.lock_path):  # It excludes the serving site's appends.
+        if not name.endswith(LOG_SUFFIX) and any(map(_starts_without_checksum, store.get_paths(name))):
+            with lock_file(store.lock_path):  # It excludes the appends of an earlier release's process.
                 if lines := store.read_file(name):
                     write_copies(store.get_paths(name), store.encode_copy(lines))
 

@@ -1,7 +1,7 @@
-"""A site's run records. The first copy of each is in the ledger, and the second is a file in the mirror.
+"""A site's run records. A change is in the write-ahead log first, and later in the ledger and in a file of the mirror.
 
-The file is written when a record gains its request, a commit, an addition or a stage of its outcome. It is not damaged
-if it lacks commits of an unfinished run, which release 0.3.0 did not write.
+The ledger can be rebuilt from those files. One is not damaged if it lacks commits of an unfinished run, which release
+0.3.0 did not write.
 """
 
 import math
@@ -18,13 +18,14 @@ from fedmatch.protocol.records import RunRecord, merge_records
 from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.site.storage.content import read_content
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.log_segments import LogSegments
 from fedmatch.site.storage.mirror import FileStatus, MirroredStore
 
 _LOCK_COUNT = 64
 _MERGED_TIME_SETTING = "mirror_merged_time"
 """A time of the mirror's clock. The ledger includes the files that are older, so a start does not read them."""
 _MERGED_TIME_LAG_SECONDS = 10.0
-"""Covers the interval between the two writes of a record, during which no peer can have learned of the change."""
+"""Covers the interval between the two writes of a record, during which the log still has the change."""
 
 
 def _get_mirrored_fields(record: RunRecord | None) -> tuple[object, ...] | None:
@@ -32,6 +33,11 @@ def _get_mirrored_fields(record: RunRecord | None) -> tuple[object, ...] | None:
     if record is None:
         return None
     return record.additions, record.outcome_stage, record.outcome, record.outcome and record.commits
+
+
+def needs_mirror(stored: RunRecord | None, record: RunRecord) -> bool:
+    """Return whether the change must fail with the mirror. A removal has to free a full one, and gets a tombstone."""
+    return _get_mirrored_fields(record) != _get_mirrored_fields(stored) and record.tombstone is None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -53,7 +59,7 @@ class _RecordStore(MirroredStore[RunRecord]):
 
 
 class SiteLedger(Ledger):
-    """A ledger that writes to the mirror first, so that no peer learns of a change that only one disk holds."""
+    """A ledger that writes to the mirror first, so that the mirror has whatever the ledger has."""
 
     def __init__(self, layout: SiteLayout, *, is_owner: bool = True) -> None:
         super().__init__(layout.data_directory, is_owner=is_owner)
@@ -129,25 +135,43 @@ class SiteLedger(Ledger):
                 if status.damaged_paths or record != status.content:
                     self.store.write_file(run_id, record)
         except OSError:
-            # A removal must be able to free a full mirror, and gets a tombstone file.
-            if is_required and record.tombstone is None:
+            if needs_mirror(stored, record):
                 raise
         return record
 
 
+class RecordReader:
+    """Reads the records for a command, whether or not the site serves: the log's first, and then the ledger's."""
+
+    def __init__(self, layout: SiteLayout, run_id: str | None = None) -> None:
+        """With `run_id`, it serves only that run."""
+        self._logged_records = LogSegments(layout).read_records(run_id)
+        self._ledger = SiteLedger(layout, is_owner=False)
+
+    def close(self) -> None:
+        self._ledger.close()
+
+    def read_record(self, run_id: str) -> RunRecord | None:
+        stored, logged = self._ledger.read_merged_record(run_id), self._logged_records.get(run_id)
+        return merge_records(stored, logged) if logged else stored
+
+    def list_run_ids(self) -> list[str]:
+        return sorted({*self._ledger.store.list_names(), *self._logged_records})
+
+
 def read_site_record(layout: SiteLayout, run_id: str) -> RunRecord | None:
-    with closing(SiteLedger(layout, is_owner=False)) as ledger:
-        return ledger.read_merged_record(run_id)
+    with closing(RecordReader(layout, run_id)) as reader:
+        return reader.read_record(run_id)
 
 
 def list_site_run_ids(layout: SiteLayout) -> list[str]:
-    """Return every run of which the ledger or the mirror has a record, removed ones included."""
-    with closing(SiteLedger(layout, is_owner=False)) as ledger:
-        return ledger.store.list_names()
+    """Return every run of which the site has a record, removed ones included."""
+    with closing(RecordReader(layout)) as reader:
+        return reader.list_run_ids()
 
 
 def list_site_records(layout: SiteLayout) -> list[RunRecord]:
     """Return the runs that their researcher has not removed, newest first."""
-    with closing(SiteLedger(layout, is_owner=False)) as ledger:
-        records = filter(None, map(ledger.read_merged_record, ledger.store.list_names()))
+    with closing(RecordReader(layout)) as reader:
+        records = filter(None, map(reader.read_record, reader.list_run_ids()))
         return sorted((record for record in records if record.tombstone is None), key=lambda item: -item.sort_time)

@@ -1,7 +1,7 @@
 """Checkpoints and cell-level results on a site's disk."""
 
 import logging
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
@@ -16,6 +16,7 @@ from fedmatch.results.encoding import count_redactable_values, decode_result, en
 from fedmatch.results.version_1 import merge_final_state
 from fedmatch.site.storage.content import encode_content, read_content, write_content, write_copies
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.log_segments import LogSegments
 from fedmatch.site.storage.mirror import create_content_store
 from fedmatch.site.storage.releases import create_release_store
 from fedmatch.storage.files import create_directory, delete_path, inherit_owner, sync_path
@@ -65,14 +66,17 @@ class RunStorage:
             *self.selection_store.roots,
         )
         """The directories that have a file or a subdirectory for each run."""
-        self._computing_run_ids: set[str] = set()
+        self.computing_run_ids: set[str] = set()
         """The runs whose newest checkpoint from this process is not the final one."""
+        self.may_be_logged: Callable[[str], bool] = lambda run_id: True
+        """Whether the log can have a checkpoint of a run. Only the serving process can tell without reading it."""
+        self._log = LogSegments(layout)
         self._layout = layout
         self._replay_directory = layout.data_directory / "replay-requests"
 
     def _list_temporary_files(self) -> list[Path]:
         disks = self._layout.data_directory, self._layout.mirror_directory
-        names = "records", "columns", "failed-preparations", "completed-searches"
+        names = "audit", "records", "columns", "failed-preparations", "completed-searches"
         roots = *self._roots, *(disk / name for disk in disks for name in names)
         paths = [path for disk in disks for path in disk.glob(".*.tmp") if not path.is_dir()]
         return paths + [path for root in roots for path in root.rglob(".*.tmp")]
@@ -95,8 +99,8 @@ class RunStorage:
             self._repair_result(run_id)
 
     def list_run_ids(self) -> set[str]:
-        """Return the runs that have any file in the data directory or the mirror."""
-        return _list_names(self._roots)
+        """Return the runs that have any file or logged checkpoint in the data directory or the mirror."""
+        return self._log.list_checkpoint_run_ids() | _list_names(self._roots)
 
     def is_admitted(self, run_id: str) -> bool:
         """Return whether the unfinished run has passed the checks that apply only to a new one."""
@@ -113,7 +117,6 @@ class RunStorage:
         return None if selection is None else decode_arrays(selection.arrays)["metacells"]
 
     def write_checkpoint(self, run_id: str, checkpoint: Checkpoint) -> None:
-        (self._computing_run_ids.discard if checkpoint.is_final else self._computing_run_ids.add)(run_id)
         roots = self.checkpoint_roots[: 2 if checkpoint.is_final else 1]
         write_copies([root / run_id / checkpoint.version for root in roots], encode_content(checkpoint))
 
@@ -186,6 +189,8 @@ class RunStorage:
             self.write_result(run_id, status.content.version, encoded_arrays)
 
     def delete_checkpoints(self, run_id: str) -> None:
+        if self.may_be_logged(run_id):
+            self._log.erase_checkpoints({run_id})
         for root in self.checkpoint_roots:
             delete_path(root / run_id)
 
@@ -226,7 +231,7 @@ class RunStorage:
     def delete_run_files(self, run_id: str) -> None:
         """Durably delete the run's result, releases and checkpoints from the data directory and the mirror."""
         (self._replay_directory / run_id).unlink(missing_ok=True)
-        self._computing_run_ids.discard(run_id)
+        self.computing_run_ids.discard(run_id)
         self.result_store.delete_file(run_id)
         self._release_store.delete_file(run_id)
         self.selection_store.delete_file(run_id)
@@ -234,20 +239,25 @@ class RunStorage:
         for root in self._admission_roots:
             delete_path(root / run_id)
 
-    def discard_obsolete_files(self, record: RunRecord) -> None:
-        """Once both sites hold the outcome, keep only the final checkpoint and the result of a succeeded run.
+    def is_checkpoint_needed(self, record: RunRecord, version: str) -> bool:
+        """Once both sites hold the outcome, only the final checkpoint of a succeeded run is.
 
         A replay keeps its checkpoints until it has written the final one, or a notice has ended it.
         """
+        if not record.has_result:
+            return record.outcome_stage < OutcomeStage.COPIED
+        is_replaying = record.run_id in self.computing_run_ids and not record.signed_notices
+        return is_replaying or version == record.commits[-1].version
+
+    def discard_obsolete_files(self, record: RunRecord) -> None:
+        """Once both sites hold the outcome, keep only the result and the needed checkpoints of a succeeded run."""
         if self.is_removed(record.run_id) or (record.outcome_stage >= OutcomeStage.COPIED and not record.has_result):
             self.delete_run_files(record.run_id)
         elif record.has_result:
             for root in self._admission_roots:
                 delete_path(root / record.run_id)
-            paths = list((self.checkpoint_roots[0] / record.run_id).glob("[0-9a-f]*"))
-            is_replaying = record.run_id in self._computing_run_ids and not record.signed_notices
-            for path in () if is_replaying else paths:
-                if path.name != record.commits[-1].version:
+            for path in list((self.checkpoint_roots[0] / record.run_id).glob("[0-9a-f]*")):
+                if not self.is_checkpoint_needed(record, path.name):
                     path.unlink(missing_ok=True)
 
 

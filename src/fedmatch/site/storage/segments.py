@@ -1,14 +1,23 @@
-"""The files of the audit log. Each line of a segment is a JSON object whose last field is the CRC-32 of the rest."""
+"""The files of the audit log. Each line of a segment is a JSON object whose last field is the CRC-32 of the rest.
 
+A segment is written at once: for an erasure, or from the lines in one segment of the write-ahead log.
+"""
+
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
 from fedmatch.checksums import append_checksum, has_invalid_checksum, has_valid_checksum
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.log_segments import AuditLineEntry, LogSegments
 from fedmatch.site.storage.mirror import MirroredStore
 
 Lines = tuple[bytes, ...]
+TIME_FORMAT = "%Y%m%dT%H%M%S%f"
+"""Starts the name of each segment."""
+LOG_SUFFIX = ".log.jsonl"
+"""Follows the name of the segment of the write-ahead log."""
 
 
 def encode_line(entry: msgspec.Struct) -> bytes:
@@ -49,3 +58,21 @@ def create_audit_store(layout: SiteLayout) -> MirroredStore[Lines]:
     roots = layout.data_directory / "audit", layout.mirror_directory / "audit"
     lock_path = layout.directory / "audit.lock"
     return MirroredStore("audit segments", roots, lock_path, _read_lines, _encode_lines, "*.jsonl", _merge_lines)
+
+
+def write_logged_lines(store: MirroredStore[Lines], log_segment_name: str, lines: Lines) -> None:
+    """A restored backup can have an earlier state of the log's segment, so the stored lines are kept."""
+    name = log_segment_name + LOG_SUFFIX
+    store.write_file(name, _merge_lines(store.read_file(name) or (), lines))
+
+
+def read_audit_segments(layout: SiteLayout) -> Iterator[tuple[str, Lines]]:
+    """Yield the name and the intact lines of each segment, with those that are still in the write-ahead log."""
+    log, store = LogSegments(layout), create_audit_store(layout)
+    logged_lines = {
+        name + LOG_SUFFIX: tuple(entry.line for entry in entries)
+        for name in log.list_names()
+        if (entries := log.read_entries(name, AuditLineEntry))
+    }
+    for name in sorted({*store.list_names(), *logged_lines}):
+        yield name, _merge_lines(store.read_file(name) or (), logged_lines.get(name, ()))

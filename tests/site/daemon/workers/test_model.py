@@ -68,7 +68,7 @@ async def connect_workers(count):
     inputs = RunInputs(SimpleNamespace(digest="digest"), record.request.spec, None)
     selector = WorkerSelector(lambda: [worker for worker in transports if worker.is_ready], own_threads)
     try:
-        yield PooledModel(record, inputs, selector, asyncio.get_running_loop()), transports
+        yield PooledModel(record, inputs, selector), transports
     finally:
         for task in tasks:
             task.cancel()

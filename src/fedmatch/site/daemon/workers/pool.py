@@ -43,11 +43,10 @@ _Connect = Callable[[], AbstractAsyncContextManager[Channel]]
 
 
 class WorkerPool:
-    """While no worker is ready, the site's own threads compute. Only `create_model` may be called outside the loop."""
+    """While no worker is ready, the site's own threads compute."""
 
     def __init__(self, layout: SiteLayout, registry: DatasetRegistry, thread_count: int) -> None:
         self._layout, self._registry, self._thread_count = layout, registry, thread_count
-        self._loop = asyncio.get_running_loop()
         self._own_threads = ThreadWorker(max(thread_count // 4, 2), thread_count)
         self._workers: list[ConnectedWorker] = []
         self._selector = WorkerSelector(self._list_ready_workers, self._own_threads)
@@ -90,8 +89,8 @@ class WorkerPool:
             )
 
     def create_model(self, dataset: PreparedDataset, record: RunRecord, selection: Selection | None) -> PooledModel:
-        model = PooledModel(record, RunInputs(dataset, record.request.spec, selection), self._selector, self._loop)
-        self._loop.call_soon_threadsafe(self._models.add, model)
+        model = PooledModel(record, RunInputs(dataset, record.request.spec, selection), self._selector)
+        self._models.add(model)
         return model
 
     def list_slow_runs(self, min_seconds: float) -> tuple[str, ...]:
