@@ -401,6 +401,7 @@ def test_site_gets_every_commit_that_only_its_partner_has_reported():
         (server,), (protein, rna) = simulation.servers, checker.sites
         drive_until(server, lambda: len(get_record(protein).commits) == 2)
         simulation.events.clear()
+        rna.apply_log()
         for node in (server, rna):
             node.stop_process()
             node.replace_ledger({checker.record.run_id: checker.record})
