@@ -6,7 +6,7 @@ WARMED := .venv/.warmed
 TEST_WORKERS ?= $(shell nproc 2>/dev/null || echo auto)
 MAX_TEST_WORKERS ?= 12
 
-.PHONY: setup test lint demo bench bench-scale bench-site accuracy faults rolling-upgrade portability lock
+.PHONY: setup test lint kernels demo bench bench-scale bench-site accuracy faults rolling-upgrade portability lock
 
 setup: $(WARMED)
 
@@ -44,6 +44,14 @@ bench-scale: setup
 
 bench-site: setup
 	@$(BIN)/python -m benchmarks.site_rate $(ARGS)
+
+# Lists the kernels that a first match compiles, so that it can compile them on all cores instead.
+kernels: $(INSTALLED)
+	directory=$$(mktemp -d) && export NUMBA_CACHE_DIR=$$directory && echo '[]' > src/fedmatch/deploy/kernels.json && \
+		$(BIN)/fedmatch simulate --cells 5000 --output $$directory/data && rm -r $$directory/*_* && \
+		$(BIN)/fedmatch match --protein $$directory/data/protein.h5ad --rna $$directory/data/rna.h5ad \
+			--output $$directory/result && \
+		$(BIN)/python -m fedmatch.deploy.warm_up $$directory && rm -r $$directory
 
 accuracy: setup
 	@$(BIN)/python -m benchmarks.accuracy $(ARGS)

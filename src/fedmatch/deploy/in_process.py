@@ -17,6 +17,7 @@ from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.deploy.inputs import check_declarations, check_match_space, check_names, register_inputs
 from fedmatch.deploy.nodes import RESEARCHER_NAME
+from fedmatch.deploy.warm_up import compile_missing_kernels
 from fedmatch.errors import RunError
 from fedmatch.links.resolve import resolve_links
 from fedmatch.method.in_process import run_rounds
@@ -145,6 +146,7 @@ def match_in_process(
         paths, options, links, label_columns, imputed_genes, filters, accept_conflicting_links
     )
     check_match_space(names, scratch_directory)
+    compile_missing_kernels()
     layouts = {side: SiteLayout(scratch_directory / side, NodeConfig(mirror_directory="mirror")) for side in SIDES}
     for layout in layouts.values():
         create_directory(layout.directory)

@@ -16,6 +16,7 @@ from fedmatch.datasets.sources.vocabulary import is_acquisition_name
 from fedmatch.deploy.inputs import check_declarations, check_match_space, check_names, register_inputs
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory, write_open_policy
+from fedmatch.deploy.warm_up import compile_missing_kernels
 from fedmatch.errors import InputError, RunError, UnavailableError
 from fedmatch.links.resolve import read_links
 from fedmatch.protocol.api import RunStatus
@@ -69,6 +70,7 @@ def match_files(
     }
     _check_output_directory(output_directory, paths, force)
     requested = None if links_path is None else read_links(links_path)
+    compile_missing_kernels(report_progress)
     with create_temporary_directory() as scratch_directory:
         cluster = LocalCluster.create(scratch_directory, SIDES, 1, shard_count, NodeConfig(worker_count=0))
         try:

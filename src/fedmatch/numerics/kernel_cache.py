@@ -40,6 +40,10 @@ class KernelCache(NullCache):
         except RuntimeError:  # None of numba's cache directories is writable.
             return None
 
+    @property
+    def directory(self) -> Path | None:
+        return Path(self._serializer.locator.get_cache_path()) if self._serializer else None
+
     def _get_path(self, signature: Any, codegen: Any) -> Path:
         assert self._serializer is not None
         function = self._kernel.py_func
@@ -67,6 +71,12 @@ class KernelCache(NullCache):
             payload = dumps(self._serializer.reduce(result))
             with suppress(OSError):
                 self._get_path(signature, result.codegen).write_bytes(self._compute_checksum(payload) + payload)
+
+
+def read_cached_signature(path: Path) -> tuple[str, str, tuple[Any, ...]]:
+    """Return the module, the name and the argument types of the kernel in the cache file `path`."""
+    descriptor = pickle.loads(path.read_bytes()[_DIGEST_BYTES:])[1]
+    return descriptor.modname, descriptor.qualname, descriptor.argtypes
 
 
 def _compute_fingerprint(function: FunctionType, *values: Any) -> bytes:

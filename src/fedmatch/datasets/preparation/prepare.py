@@ -18,6 +18,7 @@ from fedmatch.datasets.preparation.blocks import compute_offsets
 from fedmatch.datasets.preparation.checkpoints import Checkpoints
 from fedmatch.datasets.preparation.donors import RowDonors, read_donors
 from fedmatch.datasets.preparation.fitting import Fit, fit_sample
+from fedmatch.datasets.preparation.limits import check_preparation_limits
 from fedmatch.datasets.preparation.names import CellNames, compute_source_hash
 from fedmatch.datasets.preparation.rules import Rules
 from fedmatch.datasets.preparation.sampling import Sampling, get_sample_size, plan_sampling
@@ -84,6 +85,7 @@ def prepare_dataset(
                 f"the matrix is empty: it has {source.cell_count} cells and {len(source.feature_names)} features"
             )
         _check_cell_count(source.cell_count, "cells", options)
+        check_preparation_limits(source.cell_count, options)
         create_directory(output_directory.parent)
         directory = Path(tempfile.mkdtemp(".tmp", f".{output_directory.name}.", output_directory.parent))
         inherit_owner(directory)
@@ -229,7 +231,7 @@ class _Preparation(NamedTuple):
 
     def write_dataset(self, rules: Rules) -> tuple[Description, bytes]:
         """Write every array of the dataset; return its description and its secret."""
-        (directory := self.checkpoint_directory / rules.name).mkdir(exist_ok=True)
+        (directory := self.checkpoint_directory / rules.name).mkdir(parents=True, exist_ok=True)
         checksums = self._write_names() | self._write_coordinates()
         (fit, columns), order = self._sort_cells(rules, Checkpoints(directory))
         offsets = np.delete(compute_offsets(order.sizes), -2)  # The last meta-cell takes the empty cells.

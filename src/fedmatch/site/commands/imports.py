@@ -1,11 +1,8 @@
 """Imports a source into scratch directories on both disks, from which a commit moves the files into the store."""
 
 import errno
-import os
-import shutil
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
-from functools import cached_property
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +10,11 @@ from msgspec.structs import replace
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.donors import read_donors
+from fedmatch.datasets.preparation.limits import (
+    check_preparation_limits,
+    estimate_dataset_size,
+    estimate_temporary_size,
+)
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource, Interpretation, ValueScale
 from fedmatch.datasets.sources.scale import determine_value_scale
@@ -20,10 +22,11 @@ from fedmatch.datasets.store.changes import detect_changes
 from fedmatch.datasets.store.files import is_copy_intact
 from fedmatch.datasets.store.manifest import Batch, Manifest, Origin, erase_sample_annotations
 from fedmatch.datasets.store.reader import StoredCells
-from fedmatch.datasets.store.source_files import describe_file
+from fedmatch.datasets.store.source_files import describe_file, read_state
 from fedmatch.datasets.store.writer import Donors, estimate_batch_size, write_batch
 from fedmatch.datasets.verified import raise_resource_error
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.site.commands.staging import RecordedImport, StagingArea
 from fedmatch.site.migration.stored_sources import open_stored_source
 from fedmatch.site.storage.catalog import Registration, ReportProgress, Source, list_all_registrations
 from fedmatch.site.storage.cells import (
@@ -35,17 +38,13 @@ from fedmatch.site.storage.cells import (
 )
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.source_check import has_source, select_needed_files
-from fedmatch.storage.files import create_directory, lock_file
+from fedmatch.storage.files import lock_file
 
 SelectOmitted = Callable[[CellSource], Collection[str]]
 """Returns the values of the donor column whose cells must not be stored."""
 SelectColumns = Callable[[Sequence[str]], Sequence[str]]
 """Returns those of a source's annotation columns that are to be stored."""
-
-_PREPARED_CELL_BYTES, _PREPARED_METACELL_BYTES = 130, 2000
-"""About the size of a prepared dataset, for each cell and for each meta-cell."""
 
 
 def materialize_source(source: Source, scratch_directory: Path, thread_count: int) -> Path:
@@ -78,62 +77,21 @@ def _order_features(cells: CellSource, feature_names: tuple[str, ...]) -> tuple[
     return feature_names
 
 
-def _format_size(byte_count: float) -> str:
-    return f"{byte_count / 1e9:.1f} GB" if byte_count >= 1e9 else f"{np.ceil(byte_count / 1e6):.0f} MB"
-
-
-def estimate_dataset_size(cell_count: int, options: PrepareOptions) -> int:
-    metacell_count = min(options.metacell_count, cell_count // options.min_metacell_size)
-    return _PREPARED_CELL_BYTES * cell_count + _PREPARED_METACELL_BYTES * metacell_count
-
-
-def _find_existing_directory(path: Path) -> Path:
-    return next(filter(Path.exists, (path, *path.parents)))
-
-
-class Staging:
+class Staging(StagingArea):
     """The files of one import until its commit. See `stage_import`."""
 
-    def __init__(self, layout: SiteLayout, resources: ExitStack, workers: Workers) -> None:
-        self._layout, self._resources, self.workers = layout, resources, workers
-        self._roots = layout.data_directory, layout.mirror_directory
-        self._required_bytes = 0
+    def __init__(self, layout: SiteLayout, resources: ExitStack, workers: Workers, marker: str | None) -> None:
+        super().__init__(layout, resources, marker)
+        self.workers = workers
 
-    @cached_property
-    def _directories(self) -> list[Path]:
-        """They are created after the first estimate, so that the error on a full disk can name a size."""
-        directories = [
-            self._resources.enter_context(create_scratch_directory(self._layout, root)) for root in self._roots
-        ]
-        for directory in directories:
-            create_directory(directory / "cells")
-        return [directory / "cells" for directory in directories]
-
-    @property
-    def scratch_directory(self) -> Path:
-        """For other temporary files in the data directory."""
-        return self._directories[0].parent
-
-    def _measure_free_space(self) -> list[int]:
-        """Return the bytes that each of the two copies may take."""
-        directories = list(map(_find_existing_directory, self._roots))
-        copy_count = 2 if len({directory.stat().st_dev for directory in directories}) == 1 else 1
-        return [shutil.disk_usage(directory).free // copy_count for directory in directories]
-
-    def require_space(self, byte_count: int) -> None:
-        """Fail before a write can take the last space of a disk that the serving site uses too."""
-        self._required_bytes = max(self._required_bytes, byte_count)
-        if min(self._measure_free_space()) < byte_count:
-            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-
-    def describe_full_disk(self, error: OSError) -> str:
-        first, second = map(_format_size, self._measure_free_space())
-        size = f"about {_format_size(self._required_bytes)}" if self._required_bytes else "space"
-        return (
-            f"a disk is full ({error.strerror}), but nothing is lost. The command needs {size} in "
-            f"each of {self._roots[0]} and {self._roots[1]}, which have {first} and {second} for it; free some space "
-            "and repeat it"
-        )
+    def require_preparation(
+        self, cell_count: int, options: PrepareOptions, imported_bytes: int = 0, checkpoint_bytes: int = 0
+    ) -> None:
+        """Require the memory and the space for preparing `cell_count` cells, after importing `imported_bytes`."""
+        check_preparation_limits(cell_count, options)
+        dataset_bytes = estimate_dataset_size(cell_count, options)
+        temporary_bytes = estimate_temporary_size(cell_count, options, imported_bytes) - checkpoint_bytes
+        self.require_space(imported_bytes + dataset_bytes, max(temporary_bytes, 0), dataset_bytes)
 
     def import_cells(
         self,
@@ -146,7 +104,6 @@ class Staging:
         donors: Donors | None = None,
         select_columns: SelectColumns = list,
         feature_names: tuple[str, ...] | None = None,
-        reserved_bytes: int = 0,
     ) -> Manifest:
         """Stage `cells` as one batch, without any check of the donors.
 
@@ -155,12 +112,12 @@ class Staging:
         donors = donors or _select_donors(cells, donor_column, omitted_donors)
         feature_names = _order_features(cells, feature_names or cells.feature_names)
         column_names = [name for name in select_columns(cells.column_names) if name != donor_column]
-        self.require_space(estimate_batch_size(cells, len(column_names)) + reserved_bytes)
+        self.require_space(estimate_batch_size(cells, len(column_names)))
         batch = write_batch(
             cells,
             origin,
             donors,
-            self._directories,
+            self.cell_directories,
             self.workers,
             feature_names=feature_names,
             column_names=column_names,
@@ -194,27 +151,40 @@ class Staging:
         """
         origin = Origin(source if isinstance(source, str) else None, options.source, sheet_path=sheet_path)
         with ExitStack() as stack:
-            paths = stack.enter_context(detect_changes(origin))
+            state = read_state(paths := stack.enter_context(detect_changes(origin)))
             path = self._materialize_source(source, stack)
             cells = stack.enter_context(
                 open_stored_source(path, options.side, options.source, interpretation, options.value_scale)
             )
             if options.donor_column:
                 read_donors(cells, options.donor_column)
+            value_scale = determine_value_scale(
+                cells, replace(options, value_scale=options.value_scale or inferred_scale)
+            )
+            column_names = select_columns(cells.column_names)
+            inputs = source, state.digest, options, value_scale, interpretation, column_names, feature_names
+            if not (recorded := self.find_import(*inputs)):
+                imported_bytes = estimate_batch_size(cells, len(column_names))
+                self.require_preparation(earlier_cell_count + cells.cell_count, options, imported_bytes)
+            omitted_donors = select_omitted(cells)
+            if recorded and recorded.omitted_donors == sorted(omitted_donors):
+                return recorded.manifest
             manifest = self.import_cells(
                 cells,
                 origin,
-                determine_value_scale(cells, replace(options, value_scale=options.value_scale or inferred_scale)),
+                value_scale,
                 options.donor_column,
-                omitted_donors=select_omitted(cells),
-                select_columns=select_columns,
+                omitted_donors=omitted_donors,
+                select_columns=lambda _: column_names,
                 feature_names=feature_names,
-                reserved_bytes=estimate_dataset_size(earlier_cell_count + cells.cell_count, options),
             )
             (batch,) = manifest.batches
             files = tuple(self.workers.map_items(describe_file, paths))
             origin = replace(batch.origin, interpretation=interpretation or cells.get_interpretation(), files=files)
-        return replace(manifest, batches=(replace(batch, origin=origin),))
+        manifest = replace(manifest, batches=(replace(batch, origin=origin),))
+        if state.is_settled:
+            self.record_import(RecordedImport(manifest, sorted(omitted_donors)), *inputs)
+        return manifest
 
     def repeat_import(self, version: Registration, batch: Batch) -> Batch:
         """Stage the donors of `batch` again. Only an unchanged partition gets the file names that it had."""
@@ -240,19 +210,19 @@ class Staging:
 
     def open_cells(self, name: str, manifest: Manifest) -> StoredCells:
         """Open staged partitions, and installed ones of the dataset `name`."""
-        return StoredCells(manifest, [*self._directories, *get_cell_directories(self._layout, name)])
+        return StoredCells(manifest, [*self.cell_directories, *get_cell_directories(self._layout, name)])
 
     def install_files(self, name: str, manifest: Manifest) -> None:
         """Call it with `lock_datasets` held, and write the registration under the same lock."""
-        install_files(self._layout, name, manifest.list_file_names(), self._directories)
+        install_files(self._layout, name, manifest.list_file_names(), self.cell_directories)
 
 
 @contextmanager
 def stage_import(
-    layout: SiteLayout, *, thread_count: int, report_progress: ReportProgress | None = None
+    layout: SiteLayout, *, thread_count: int, report_progress: ReportProgress | None = None, marker: str | None = None
 ) -> Iterator[Staging]:
     """Delete whatever the block has not installed. A full disk raises `UnavailableError` with the required space."""
-    staging = Staging(layout, resources := ExitStack(), Workers(thread_count, report_progress))
+    staging = Staging(layout, resources := ExitStack(), Workers(thread_count, report_progress), marker)
     try:
         with resources:
             yield staging

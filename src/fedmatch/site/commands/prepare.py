@@ -17,7 +17,7 @@ from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
 from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.messages import DatasetInfo
-from fedmatch.site.commands.imports import Staging, estimate_dataset_size, has_lost_files, restore_cells, stage_import
+from fedmatch.site.commands.imports import Staging, has_lost_files, restore_cells, stage_import
 from fedmatch.site.commands.plans import ImportRequest, Plan, plan_import, plan_successor
 from fedmatch.site.commands.versions import (
     create_name_error,
@@ -43,6 +43,7 @@ from fedmatch.site.storage.cells import delete_unreferenced_cells, get_manifest
 from fedmatch.site.storage.datasets import lock_datasets, lock_datasets_and_withdrawals, open_dataset, stage_dataset
 from fedmatch.site.storage.generations import create_generation
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.scratch import create_resume_marker
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.system import release_free_memory
 
@@ -72,20 +73,26 @@ def prepare_cells(
 ) -> PreparedDataset:
     """A dataset without a donor floor has no noise. A synthetic one has no patients, and is equal at every site."""
     has_noise = plan.options.min_metacell_donors > 1 and isinstance(plan.source, str)
-    staging.require_space(estimate_dataset_size(plan.manifest.cell_count, plan.options))
+    secret, cell_count = load_site_secret(layout) if has_noise else None, plan.manifest.cell_count
+    checkpoints = staging.open_checkpoints(cell_count, plan.manifest, plan.options, secret, linkable_features)
+    checkpoint_bytes = sum(path.stat().st_size for path in checkpoints.rglob("*"))
+    staging.require_preparation(cell_count, plan.options, checkpoint_bytes=checkpoint_bytes)
     shutil.rmtree(directory := staging.scratch_directory / "dataset", ignore_errors=True)
     with staging.open_cells(name, plan.manifest) as cells:
-        return prepare_dataset(
+        dataset = prepare_dataset(
             cells,
             directory,
             omit_samples(plan.options),
             thread_count=staging.workers.thread_count,
             report_progress=staging.workers.report_progress,
             linkable_features=linkable_features,
-            site_secret=load_site_secret(layout) if has_noise else None,
+            site_secret=secret,
             expected_digest=expected_digest,
             inferred_scale=plan.manifest.value_scale,
+            checkpoint_directory=checkpoints,
         )
+    shutil.rmtree(checkpoints)
+    return dataset
 
 
 def _prepare_version(
@@ -117,13 +124,14 @@ def register_version(
     """Prepare and commit the plan for the name's current registration. Start again if that changes meanwhile."""
     migrate_site(layout, thread_count=thread_count)
     while True:
+        marker = create_resume_marker(layout, name)
         current = read_registration(layout, name)
         admission = DonorAdmission(layout, name, current, declaration)
 
         def is_current(current: Registration | None = current, admission: DonorAdmission = admission) -> bool:
             return read_registration(layout, name) == current and admission.is_current()
 
-        with stage_import(layout, thread_count=thread_count, report_progress=report_progress) as staging:
+        with stage_import(layout, thread_count=thread_count, report_progress=report_progress, marker=marker) as staging:
             try:
                 plan = create_plan(staging, current, admission)
                 dataset = _prepare_version(layout, staging, name, plan, current)
