@@ -38,9 +38,11 @@ if TYPE_CHECKING:
 
 _MAX_REQUEST_COUNT = 16
 _LOGGER = logging.getLogger(__name__)
-_MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.2, 5.0
+_MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.1, 5.0
 _POLL_FRACTION = 0.03
-"""Of the time waited so far. Each request reaches every site of the atlas."""
+"""Of the time waited so far."""
+_POLL_SECONDS_PER_RUN = 0.002
+"""A status reads every run's record. This keeps the cost of waiting constant for each run."""
 _WARNING_INTERVAL_SECONDS = 15.0
 _MAX_SETTINGS_BYTES = 100_000
 
@@ -160,8 +162,9 @@ class AtlasClient:
                 if status.is_terminal or time.monotonic() >= deadline:
                     return status
             now = time.monotonic()
-            seconds = min(_MIN_POLL_SECONDS + _POLL_FRACTION * (now - start_time), _MAX_POLL_SECONDS, deadline - now)
-            time.sleep(max(seconds, 0.0))
+            seconds = min(_MIN_POLL_SECONDS + _POLL_FRACTION * (now - start_time), _MAX_POLL_SECONDS)
+            seconds = max(seconds, _POLL_SECONDS_PER_RUN * len(status.runs if status else ()))
+            time.sleep(max(min(seconds, deadline - now), 0.0))
 
     def load_map(self, name: str, features: Mapping[Side, Sequence[str]], skipped: Sequence[str]) -> "anndata.AnnData":
         from fedmatch.atlas.map import DatasetPopulations, build_map

@@ -5,6 +5,7 @@ It stores nothing. The alignment is a pure function of the summaries, so any ser
 
 import asyncio
 import random
+import time
 from dataclasses import dataclass, field
 
 import msgspec
@@ -48,10 +49,13 @@ class AlignmentCoordinator:
         if state.expiry is not None:
             state.expiry.cancel()
         state.expiry = asyncio.get_running_loop().call_later(_RETENTION_SECONDS, self._states.pop, key)
-        if state.result is None:
+        deadline = time.monotonic() + _REPLY_SECONDS
+        while state.result is None and (seconds := deadline - time.monotonic()) > 0:
             if state.task is None or state.task.done():
                 state.task = asyncio.create_task(self._attempt_alignment(key, state))
-            await asyncio.wait([state.task], timeout=_REPLY_SECONDS)
+            await asyncio.wait([state.task], timeout=seconds)
+            if state.delay.is_server_unsuitable:
+                break
         if state.result is None:
             return state.delay
         prefix, datasets = f"{site}/", state.result.datasets

@@ -2,20 +2,21 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 import msgspec
 
-from fedmatch.errors import InputError, PolicyError, UnavailableError
+from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
 from fedmatch.pki.encryption import verify_recipient_key
 from fedmatch.pki.identity import Identity
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import messages
-from fedmatch.protocol.atlas import AtlasRecord, PopulationRequest
+from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, PopulationRequest
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.site.daemon.host import SiteHost
-from fedmatch.site.daemon.release_jobs import JobQueues, PopulationJob, QueueKey, SummaryJob
+from fedmatch.site.daemon.release_jobs import ColumnJob, JobQueues, PopulationJob, QueueKey, SummaryJob
 from fedmatch.site.governance.atlas_releases import (
     AtlasDataset,
     PlainPopulations,
@@ -70,6 +71,26 @@ class AtlasSender:
         # The audit entry of a refused column needs a run's record.
         return await outbox.authorize_message(rejection, server, record)
 
+    async def cache_labels(self, atlas: AtlasRecord) -> None:
+        """Label each dataset's meta-cells during its runs, so that no transfer waits for that. Nothing is sent."""
+        for runs in atlas.group_dataset_runs(self._host.site).values():
+            with suppress(FedmatchError, RejectionError, OSError):  # The first transfer reports it.
+                job = await asyncio.to_thread(self._authorize_column, atlas, runs)
+                while job and await self._jobs.poll_job(job, QueueKey("labels")):
+                    pass
+
+    def _authorize_column(self, atlas: AtlasRecord, runs: Sequence[AtlasRun]) -> ColumnJob | None:
+        """Return None if the dataset sends no labels, or if its runs have ended."""
+        request, registry, site = runs[0].request, self._host.registry, self._host.site
+        column = atlas.header.settings.get_label_column(site, request.get_side(site))
+        records = (self._host.ledger.read_record(run.run_id) for run in runs)
+        if not column or all(record and record.outcome for record in records):
+            return None
+        registry.authorize_run(request)
+        (rules := registry.get_rules(request)).check_column(column)
+        info = registry.find_registration(request).info
+        return ColumnJob(info.name, info.digest, column, rules.is_cell_column(column))
+
     def _find_dataset(self, key: str, name: str) -> tuple[AtlasRecord, AtlasDataset, str]:
         """Return the site's part, and the dataset `name` in it with its digest."""
         site = self._host.site
@@ -86,12 +107,12 @@ class AtlasSender:
     def _authorize_summary(self, key: str, name: str) -> tuple[SummaryJob, AtlasDataset] | None:
         """Return None while a run of the dataset lacks its result."""
         atlas, dataset, digest = self._find_dataset(key, name)
+        for run in atlas.group_dataset_runs(self._host.site)[name]:
+            if (record := self._host.ledger.read_record(run.run_id)) is None or not record.has_result:
+                return None
         self._host.verifier.verify_signed(atlas.signed_header, require_current=True)
         authorize_summary(self._host.registry, dataset)
-        runs = atlas.group_dataset_runs(self._host.site)[name]
-        records = self._host.ledger.read_records([run.run_id for run in runs])
-        is_complete = sum(record.has_result for record in records) == len(runs)
-        return (SummaryJob(name, digest, key), dataset) if is_complete else None
+        return SummaryJob(name, digest, key), dataset
 
     async def _compute_summary(self, message: messages.ComputeAtlasSummary) -> PlainSummary | messages.ReleasePending:
         if (plan := await asyncio.to_thread(self._authorize_summary, message.key, message.dataset)) is None:

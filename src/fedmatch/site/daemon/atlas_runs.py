@@ -6,9 +6,10 @@ Every step follows from the stored part and the run records, so nothing else has
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import suppress
 from typing import TypeVar
+from weakref import WeakValueDictionary
 
 import msgspec
 from msgspec.structs import replace
@@ -27,25 +28,36 @@ from fedmatch.site.storage.atlases import create_alignment_store
 from fedmatch.site.storage.deliveries import get_last_received_at, is_superseded
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.releases import create_release_store
+from fedmatch.transport.events import wait_for_event
 
 _LOGGER = logging.getLogger(__name__)
 _MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.1, 5.0
 _POLL_FRACTION = 0.03
-"""Of the time for which a run has been waited for."""
+"""Of the time for which a request has been repeated."""
+_RECORD_SECONDS = 60.0
+"""A run's record is read again after each change, and after this time in case the ledger has been replaced."""
 _MAX_FAILURE_SECONDS = 600
 """Each attempt at a transfer that fails starts a process at the sender, and can add an entry to its audit log."""
 ALIGNMENT = "alignment"
 """Its key among the delays of the runs."""
 _MAX_TRANSFER_COUNT = 4
 _RELAY_SECONDS = 120.0
+_UNFINISHED = messages.ReleaseRelayed("pending")
+"""The state of the labels of a run that has not ended."""
 _Reply = TypeVar("_Reply")
 
 
 class AtlasRunner:
     def __init__(
-        self, layout: SiteLayout, host: SiteHost, list_holder_links: Callable[[str], list[ServerLink]]
+        self,
+        layout: SiteLayout,
+        host: SiteHost,
+        list_holder_links: Callable[[str], list[ServerLink]],
+        cache_labels: Callable[[AtlasRecord], Coroutine[None, None, None]],
     ) -> None:
-        self._host, self._list_holder_links = host, list_holder_links
+        self._host, self._list_holder_links, self._cache_labels = host, list_holder_links, cache_labels
+        self._record_changes = WeakValueDictionary[str, asyncio.Event]()
+        """By run id, for as long as a task waits."""
         self._releases, self._alignments = create_release_store(layout), create_alignment_store(layout)
         self._delays: dict[str, dict[str, str]] = {}
         """By the key of an unfinished part and by run id."""
@@ -56,12 +68,22 @@ class AtlasRunner:
     def list_delays(self, key: str) -> dict[str, str]:
         return dict(self._delays.get(key, {}))
 
+    def note_record_change(self, run_id: str) -> None:
+        if (event := self._record_changes.pop(run_id, None)) is not None:
+            event.set()
+
+    def _watch_record(self, run_id: str) -> asyncio.Event:
+        """Call it before reading the record, or a change in between is missed."""
+        return self._record_changes.setdefault(run_id, asyncio.Event())
+
     async def complete_part(self, atlas: AtlasRecord) -> None:
         commands, delays = atlas.group_run_commands(), dict[str, str]()
         self._delays[atlas.key] = delays
         async with asyncio.TaskGroup() as tasks:
             if "remove" in atlas.actions or (atlas.header.settings.has_embedding and not atlas.actions):
                 tasks.create_task(self._follow_alignment(atlas, delays))
+            if not atlas.actions:
+                tasks.create_task(self._cache_labels(atlas))
             for run in atlas.runs:
                 if not atlas.actions:
                     tasks.create_task(self._complete_run(run, delays))
@@ -71,15 +93,16 @@ class AtlasRunner:
 
     async def _follow_alignment(self, atlas: AtlasRecord, delays: dict[str, str]) -> None:
         """Request the alignment once all runs have succeeded, or delete it with a removed version."""
-        start_time = time.monotonic()
+        start_time = None
         while True:
             try:
                 async with self._disk_lock:
-                    is_due = await asyncio.to_thread(self._is_alignment_due, atlas)
-                if is_due is None:
+                    is_missing = await asyncio.to_thread(self._is_alignment_missing, atlas)
+                if not (is_missing and (start_time or await self._wait_for_results(atlas))):
                     delays.pop(ALIGNMENT, None)
                     return
-                reply = await self._request_alignment(atlas) if is_due else messages.AlignmentReply()
+                start_time = start_time or time.monotonic()
+                reply = await self._request_alignment(atlas)
                 if reply.alignment is not None:
                     async with self._disk_lock:
                         await asyncio.to_thread(self._store_alignment, atlas, reply.alignment)
@@ -89,18 +112,24 @@ class AtlasRunner:
                 _LOGGER.error("cannot store or delete the alignment of atlas %s: %s", atlas.key, error)
                 reason = f"site {self._host.site} cannot store its alignment"
             _note_delay(delays, ALIGNMENT, reason)
-            await _wait_for_next_poll(start_time)
+            await (_wait_for_next_poll(start_time) if start_time else asyncio.sleep(_MAX_POLL_SECONDS))
 
-    def _is_alignment_due(self, atlas: AtlasRecord) -> bool | None:
-        """Return None if it never will be."""
+    def _is_alignment_missing(self, atlas: AtlasRecord) -> bool:
         if atlas.actions:
             self._alignments.delete_file(atlas.key)
-            return None
-        if self._alignments.read_file(atlas.key) is not None:
-            return None
+        return not atlas.actions and self._alignments.read_file(atlas.key) is None
+
+    async def _wait_for_results(self, atlas: AtlasRecord) -> bool:
+        """Return whether every run has a result, as soon as that is known."""
         for run in atlas.runs:
-            if (record := self._host.ledger.read_record(run.run_id)) is None or not record.has_result:
-                return None if record and record.is_settled else False
+            while True:
+                change = self._watch_record(run.run_id)
+                record = await asyncio.to_thread(self._host.ledger.read_record, run.run_id)
+                if record is not None and record.has_result:
+                    break
+                if record is not None and record.is_settled:
+                    return False
+                await wait_for_event(change, _RECORD_SECONDS)
         return True
 
     async def _request_alignment(self, atlas: AtlasRecord) -> messages.AlignmentReply:
@@ -132,14 +161,18 @@ class AtlasRunner:
 
     async def _complete_run(self, run: AtlasRun, delays: dict[str, str]) -> None:
         start_time, failure_count = time.monotonic(), 0
-        while (reply := await self._take_step(run)) is not None:
+        while True:
+            change = self._watch_record(run.run_id)
+            if (reply := await self._take_step(run)) is None:
+                break
             if reply.reason or not failure_count:
                 _note_delay(delays, run.run_id, reply.reason)
-            if reply.state == "failed":
+            if reply is _UNFINISHED:
+                await wait_for_event(change, _RECORD_SECONDS)
+                start_time = time.monotonic()
+            elif reply.state == "failed":
                 await asyncio.sleep(min(2**failure_count, _MAX_FAILURE_SECONDS))
                 failure_count += 1
-            elif reply.state == "delivered":
-                await asyncio.sleep(_MIN_POLL_SECONDS)
             else:
                 await _wait_for_next_poll(start_time)
         delays.pop(run.run_id, None)
@@ -153,7 +186,7 @@ class AtlasRunner:
                 if signed_release is None or record.tombstone or record.signed_notices:
                     return None
                 if not record.has_result:
-                    return None if record.is_settled else messages.ReleaseRelayed("pending")
+                    return None if record.is_settled else _UNFINISHED
                 if await asyncio.to_thread(self._has_labels, record, signed_release):
                     return None
         except (FedmatchError, OSError) as error:

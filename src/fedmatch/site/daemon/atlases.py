@@ -13,6 +13,7 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, get_run_progress
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.replication.atlas_verifier import verify_atlas
+from fedmatch.site.daemon.atlas_releases import AtlasSender
 from fedmatch.site.daemon.atlas_runs import ALIGNMENT, AtlasRunner
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.links import ServerLink
@@ -28,11 +29,13 @@ class AtlasHandler:
         layout: SiteLayout,
         host: SiteHost,
         list_holder_links: Callable[[str], list[ServerLink]],
+        sender: AtlasSender,
         on_change: Callable[[], None],
     ) -> None:
         self._host, self._on_change = host, on_change
         self._store, self._alignments = create_atlas_store(layout), create_alignment_store(layout)
-        self._runner = AtlasRunner(layout, host, list_holder_links)
+        self._runner = AtlasRunner(layout, host, list_holder_links, sender.cache_labels)
+        self.note_record_change = self._runner.note_record_change
         self._digests: dict[str, str] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._write_lock = asyncio.Lock()

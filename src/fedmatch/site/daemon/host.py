@@ -62,6 +62,8 @@ class SiteHost:
     on_announcement: Callable[[str, messages.RecordsChanged], None]
     """Called with a run that gains what all its servers have to learn: a request, an addition or an outcome."""
     create_model: Callable[[PreparedDataset, RunRecord, Selection | None], RunModel]
+    on_record_change: Callable[[str], None] = lambda run_id: None
+    """Called when a run's record is new, or its outcome or its additions have changed."""
     selections: SelectionResolver | None = None
     """Needed only for runs with a filter."""
     replays: ReplayQueue = field(default_factory=ReplayQueue)
@@ -282,6 +284,8 @@ class SiteHost:
         is_decided = previous is None or _get_decisions(previous) != _get_decisions(record)
         if is_decided and (record.outcome_stage >= OutcomeStage.COPIED or record.signed_notices):
             await self.state.call_disk(self._update_files, record)
+        if is_decided:
+            self.on_record_change(record.run_id)
 
     def _update_files(self, record: RunRecord) -> None:
         self.storage.discard_obsolete_files(record)

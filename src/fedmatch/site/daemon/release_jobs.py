@@ -51,6 +51,15 @@ class FilterJob(msgspec.Struct, frozen=True, tag=True):
     is_cell_column: bool = False
 
 
+class ColumnJob(msgspec.Struct, frozen=True, tag=True):
+    """Caches the labels of a column; its result is None."""
+
+    dataset_name: str
+    dataset_digest: str
+    column: str
+    is_cell_column: bool
+
+
 class SummaryJob(msgspec.Struct, frozen=True, tag=True):
     dataset_name: str
     dataset_digest: str
@@ -67,7 +76,7 @@ class PopulationJob(msgspec.Struct, frozen=True, tag=True):
     is_cell_column: bool
 
 
-Job = ReleaseJob | FilterJob | SummaryJob | PopulationJob
+Job = ReleaseJob | FilterJob | ColumnJob | SummaryJob | PopulationJob
 JobResult = ReleaseContent | Rejected | None
 
 
@@ -188,7 +197,7 @@ class JobQueues:
             await asyncio.wait([output, stall], return_when=asyncio.FIRST_COMPLETED)
             if not output.done():
                 return JobOutput(Rejected("unavailable", f"reading the cells has stalled for {timeout_seconds:g} s"))
-            is_reusable = isinstance(output.result().result, ReleaseContent) and not state.queue.is_large
+            is_reusable = not (isinstance(output.result().result, Rejected) or state.queue.is_large)
             if not is_reusable:
                 _kill_worker(worker)
                 await worker.wait()

@@ -18,6 +18,7 @@ from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.daemon.release_jobs import (
     FRAME_HEADER_BYTES,
+    ColumnJob,
     FilterJob,
     Job,
     JobOutput,
@@ -59,6 +60,9 @@ def _run_job(layout: SiteLayout, registration: Registration, job: Job) -> JobRes
     dataset = open_dataset(layout, job.dataset_digest)
     if isinstance(job, FilterJob):
         DatasetSender(layout, registration, dataset, is_cell_column=job.is_cell_column).freeze_filter(job.cell_filter)
+        return None
+    if isinstance(job, ColumnJob):
+        DatasetSender(layout, registration, dataset, is_cell_column=job.is_cell_column).label_column(job.column)
         return None
     pooled_dataset = apply_donor_floor(layout, dataset, job.min_donor_count)
     sender = DatasetSender(layout, registration, pooled_dataset, is_cell_column=job.is_cell_column)

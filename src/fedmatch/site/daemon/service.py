@@ -74,6 +74,7 @@ class _Site:
             RecordVerifier(layout.directory),
             on_announcement=lambda *change: self._servers.announce_record(*change),
             create_model=self._workers.create_model,
+            on_record_change=lambda run_id: self._atlases.note_record_change(run_id),
             selections=SelectionResolver(layout, jobs),
         )
         self._scrubber = Scrubber(list_stores(layout, ledger), self._host.handle_lost_file)
@@ -94,7 +95,9 @@ class _Site:
             on_change=self._is_changed.set,
         )
         self._links, self._catch_up = self._servers.links, self._servers.catch_up
-        self._atlases = AtlasHandler(layout, self._host, self._servers.list_holder_links, self._is_changed.set)
+        self._atlases: AtlasHandler = AtlasHandler(
+            layout, self._host, self._servers.list_holder_links, self._atlas_sender, self._is_changed.set
+        )
         ledger.on_quarantine = lambda: self._call_on_loop(self._servers.restart_catch_up)
 
     def _call_on_loop(self, callback: Callable[[], None]) -> None:
