@@ -136,12 +136,20 @@ def test_site_regains_its_part_its_labels_and_its_alignment(cluster, client, exp
     assert read_exports(cluster, "undisturbed", tmp_path) == expected_exports
 
 
-def test_ended_atlas_needs_no_site_but_most_servers(cluster, client, expected_exports):
+def test_ended_atlas_needs_no_site_but_servers_that_cannot_all_have_lost_a_write(cluster, client, expected_exports):
     status = client.get_atlas_status("undisturbed")
     kill_nodes(cluster, "protein-1", "rna-1", "server-1", "server-2")
     with pytest.raises(UnavailableError, match="have not answered: server-1, server-2"):
         client.get_atlas_status("undisturbed")
     cluster.start_processes(["server-1"])
+
+    def get_refusal():
+        with pytest.raises(UnavailableError) as refusal:
+            client.get_atlas_status("undisturbed")
+        return str(refusal.value)
+
+    wait_until(lambda: "server-2; the others have not heard from every site" in get_refusal())
+    cluster.start_processes(["server-2"])
     assert client.wait_for_atlas("undisturbed", timeout_seconds=TIMEOUT_SECONDS) == status
 
 

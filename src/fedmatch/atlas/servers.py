@@ -29,7 +29,12 @@ class AtlasServers:
         self._pool, self._key = pool, get_researcher_key(researcher)
 
     def _has_quorum(self, replies: Mapping[str, object]) -> bool:
-        return all(has_majority(replies.keys(), g) for g in self._pool.members.placement.get_quorum_groups(self._key))
+        """A server that has not caught up may have lost a write, so it counts only if all the others answer too."""
+        current = {
+            name for name, reply in replies.items() if not isinstance(reply, atlas_api.AtlasList) or reply.is_caught_up
+        }
+        groups = self._pool.members.placement.get_quorum_groups(self._key)
+        return all(has_majority(current, group) or replies.keys() >= set(group) for group in groups)
 
     def _ask_quorum(self, request: Message, reply_type: type[_Reply], timeout_seconds: float) -> list[_Reply]:
         """A server that has just failed to answer is asked only if the others do not suffice."""
@@ -47,14 +52,18 @@ class AtlasServers:
                     return list(replies.values())
             if pool.members.placement is placement:
                 names = ", ".join(sorted(holders - replies.keys()))
-                cause = UnavailableError(f"too many of the servers that hold your atlases have not answered: {names}")
+                cause = UnavailableError(
+                    f"too many of the servers that hold your atlases have not answered: {names}"
+                    + "; the others have not heard from every site since their start"
+                    * has_majority(replies.keys(), holders)
+                )
                 raise combine_errors([cause, *map(_explain_missing_endpoint, errors)])
 
     def read_views(self, name: str | None = None) -> list[atlas_api.AtlasView]:
         """Return the atlas `name` if it exists, or all atlases, the removed ones included."""
         views: dict[str, list[atlas_api.AtlasView]] = {}
-        for reply in self._ask_quorum(atlas_api.GetAtlases(name), list[atlas_api.AtlasView], _READ_SECONDS):
-            for view in reply:
+        for reply in self._ask_quorum(atlas_api.GetAtlases(name), atlas_api.AtlasList, _READ_SECONDS):
+            for view in reply.views:
                 views.setdefault(view.status.name, []).append(view)
         return [
             atlas_api.AtlasView(

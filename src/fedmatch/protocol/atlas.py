@@ -230,9 +230,12 @@ class AtlasProgress(Record, frozen=True):
     def placement_key(self) -> str:
         return get_researcher_key(split_key(self.atlas_key)[0])
 
-    def merge(self, other: Self) -> Self:
-        merged = {run_id: run.merge(other.runs.get(run_id, run)) for run_id, run in self.runs.items()}
-        return type(self)(self.atlas_key, other.runs | merged, other.alignment_digests | self.alignment_digests)
+    def merge(self, other: Self, *others: Self) -> Self:
+        runs, digests = dict(self.runs), self.alignment_digests
+        for item in (other, *others):
+            runs |= {run_id: runs.get(run_id, run).merge(run) for run_id, run in item.runs.items()}
+            digests = item.alignment_digests | digests
+        return type(self)(self.atlas_key, runs, digests)
 
 
 def get_run_progress(run: AtlasRun, record: RunRecord) -> RunProgress:

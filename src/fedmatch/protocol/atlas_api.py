@@ -21,7 +21,7 @@ class StoreAtlas(Message, frozen=True):
 
 
 class GetAtlases(Message, frozen=True):
-    """The reply is a list of `AtlasView`."""
+    """The reply is an `AtlasList`."""
 
     name: Name | None = None
     """None for all atlases."""
@@ -93,6 +93,12 @@ class AtlasView(msgspec.Struct, frozen=True):
     keys: tuple[AtlasKey, ...]
     """The versions that have not been removed, and the newest one, in ascending order."""
     status: AtlasStatus
+
+
+class AtlasList(msgspec.Struct, frozen=True):
+    views: list[AtlasView]
+    is_caught_up: bool
+    """Whether the server's process has exchanged parts with every site. Otherwise its disk may be an old one."""
 
 
 AtlasRequest = StoreAtlas | GetAtlases | GetAtlasRecord | RelayToSite

@@ -24,6 +24,18 @@ _RESERVED_UNFINISHED_COUNT = 100
 """What each researcher may have even at a full server."""
 
 
+def check_capacity(scheduler: Scheduler, researcher: str, run_count: int = 1) -> None:
+    """Raise `UnavailableError` unless the server may hold `run_count` further runs of `researcher`."""
+    if len(runs := scheduler.runs.active.values()) + run_count <= MAX_UNFINISHED_COUNT:
+        return
+    own_runs = (run for run in reversed(runs) if run.solve_context.researcher == researcher)
+    if (remaining_count := _RESERVED_UNFINISHED_COUNT - run_count) < 0 or any(islice(own_runs, remaining_count, None)):
+        raise UnavailableError(
+            f"server {scheduler.name} has {len(runs)} unfinished runs, and no capacity for {run_count} more; wait for "
+            "some, or cancel them"
+        )
+
+
 class RunWriter:
     def __init__(
         self, scheduler: Scheduler, verifier: RecordVerifier, exchanger: RecordExchanger, reader: RunReader
@@ -40,7 +52,7 @@ class RunWriter:
             )
         if request.is_assigned or await self._runs.read_record(record.run_id):
             return await self._get_confirmation(await self._store_durably(record, request.signed_request, deadline))
-        self._check_capacity(researcher)
+        check_capacity(self._scheduler, researcher)
         if not self._members.placement.is_partitioned:
             await self._wait_for_sites(record.request.sites)
         with self._scheduler.balancer.assign_run(record, request.loads) as assigned:
@@ -54,15 +66,6 @@ class RunWriter:
             return record
         clock_time = time.time()
         return replace(record, submitted_at=clock_time, logical_time=self._runs.create_logical_time(clock_time))
-
-    def _check_capacity(self, researcher: str) -> None:
-        if len(runs := self._runs.active.values()) < MAX_UNFINISHED_COUNT:
-            return
-        own_runs = (run for run in reversed(runs) if run.solve_context.researcher == researcher)
-        if any(islice(own_runs, _RESERVED_UNFINISHED_COUNT - 1, None)):
-            raise UnavailableError(
-                f"server {self._scheduler.name} has {len(runs)} unfinished runs; wait for some, or cancel them"
-            )
 
     async def command_run(self, researcher: str, signed_command: Signed, deadline: float) -> api.RunStatus:
         command = msgspec.msgpack.decode(signed_command.body, type=RunCommand)

@@ -1,12 +1,11 @@
 """The endpoint of the researcher's requests about atlases."""
 
 import asyncio
-from functools import reduce
 
 import msgspec
 from aiohttp import web
 
-from fedmatch.errors import InputError, UnavailableError
+from fedmatch.errors import InputError
 from fedmatch.protocol import atlas_api
 from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, split_key
 from fedmatch.replication.atlas_verifier import verify_atlas
@@ -19,7 +18,7 @@ from fedmatch.server.responses import create_response
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.status import get_run_status
 from fedmatch.server.waits import SITE_REPLY_SECONDS, wait_until
-from fedmatch.server.writes import MAX_UNFINISHED_COUNT
+from fedmatch.server.writes import check_capacity
 from fedmatch.transport.endpoints import get_request_identity, read_body
 
 _DECODER = msgspec.msgpack.Decoder(atlas_api.AtlasRequest)
@@ -52,28 +51,21 @@ class AtlasApi:
                 is_known = split_key(request.key)[0] == researcher and request.key in self._table.entries
                 return [(await self._table.read_atlas(request.key)).record] if is_known else []
             case atlas_api.GetAtlases():
-                groups = self._table.group_keys(researcher)
-                return await asyncio.gather(
-                    *(self._create_view(keys) for name, keys in groups.items() if request.name in (None, name))
-                )
+                is_caught_up, groups = self.exchanger.is_caught_up(), self._table.group_keys(researcher)
+                views = (self._create_view(keys) for name, keys in groups.items() if request.name in (None, name))
+                return atlas_api.AtlasList(await asyncio.gather(*views), is_caught_up)
 
     async def _store_records(self, researcher: str, records: tuple[AtlasRecord, ...]) -> set[str]:
         for record in records:
             if record.header.researcher != researcher:
                 raise InputError(f"the atlas names researcher {record.header.researcher}, but {researcher} sent it")
             await asyncio.to_thread(verify_atlas, self._verifier, record)
-            if record.runs and record.key not in self._table.entries:
-                self._check_capacity()
+            if record.runs and record.key not in self._table.entries:  # Its runs arrive from the sites, unchecked.
+                run_count = sum(self._scheduler.members.is_holder(run.run_id) for run in record.runs)
+                check_capacity(self._scheduler, researcher, run_count)
         await self._table.store_records(records)
         await self.exchanger.exchange_parts(_WRITE_SECONDS)
         return self.exchanger.list_acknowledging_sites(records[-1].key)
-
-    def _check_capacity(self) -> None:
-        """The runs of an atlas arrive from its sites, past the limit on submits."""
-        if (count := len(self._scheduler.runs.active)) >= MAX_UNFINISHED_COUNT:
-            raise UnavailableError(
-                f"server {self._scheduler.name} has {count} unfinished runs; wait for some, or cancel them"
-            )
 
     def _list_run_delays(self, record: AtlasRecord) -> dict[str, str]:
         """Return the cause of each paused run that this server holds."""
@@ -88,14 +80,14 @@ class AtlasApi:
         sites = () if "remove" in record.actions else parts.keys()
         reports, absences = await self.exchanger.collect_reports(key, sites, SITE_REPLY_SECONDS)
         site_progress, delays = [], self._list_run_delays(record)
-        for site, report in reports.items():
+        for site, report in sorted(reports.items()):
             run_ids = {run.run_id for run in parts[site].runs}  # A site speaks only for its own runs.
             runs = {run_id: run for run_id, run in report.progress.runs.items() if run_id in run_ids}
             digests = {name: digest for name, digest in report.progress.alignment_digests.items() if name == site}
             site_progress.append(AtlasProgress(key, runs, digests))
             delays |= {run_id: delay for run_id, delay in report.delays.items() if run_id in run_ids}
         stored = await self._table.read_progress(key)
-        progress = await asyncio.to_thread(reduce, AtlasProgress.merge, site_progress, stored)
+        progress = stored.merge(*site_progress) if site_progress else stored
         lost_parts = record.header.run_digests.keys() - parts.keys()
         alignment_delay = min(filter(None, (report.alignment_delay for report in reports.values())), default=None)
         status = get_atlas_status(record, progress, absences, delays, lost_parts, alignment_delay)

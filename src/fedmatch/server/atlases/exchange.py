@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from contextlib import suppress
 from typing import TypeVar
 
@@ -40,6 +40,8 @@ class PartExchanger:
         """For each site, the result of `_get_state` at the start of its last complete exchange."""
         self._site_digests: dict[str, dict[str, str]] = {}
         """The parts that each site held at the end of that exchange."""
+        self._pulled_generations: dict[str, object] = {}
+        """For each site, the last `AtlasTable.generation` in which the server had all parts of that site."""
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._errors: dict[str, str] = {}
 
@@ -74,9 +76,12 @@ class PartExchanger:
     def _is_due(self, site: str) -> bool:
         return self._get_state(site) not in (None, self._exchanged_states.get(site))
 
-    def _start_exchanges(self, sites: Iterable[str]) -> list[asyncio.Task[None]]:
-        for site in filter(self._is_due, sites):
-            if site not in self._tasks or self._tasks[site].done():
+    def _start_exchanges(self, sites: Collection[str]) -> list[asyncio.Task[None]]:
+        for site in sites:
+            if not self._is_due(site):
+                if (status := self._sites.get_status(site)) and not status.atlas_digest:
+                    self._pulled_generations[site] = self._table.generation
+            elif site not in self._tasks or self._tasks[site].done():
                 self._tasks[site] = asyncio.create_task(self._exchange_until_equal(site))
         return [self._tasks[site] for site in sites if self._is_due(site) and site not in self._errors]
 
@@ -93,13 +98,17 @@ class PartExchanger:
         if tasks := self._start_exchanges(list(self._sites.links)):
             await asyncio.wait(tasks, timeout=timeout_seconds)
 
+    def is_caught_up(self) -> bool:
+        sites = self._sites.catch_up.known_sites - self._sites.catch_up.retired_sites
+        return all(self._pulled_generations.get(site) == self._table.generation for site in sites)
+
     def list_acknowledging_sites(self, key: str) -> set[str]:
         digests = self._table.entries[key].part_digests
         return {site for site, digest in digests.items() if self._site_digests.get(site, {}).get(key) == digest}
 
     async def _exchange_until_equal(self, site: str) -> None:
         while self._is_due(site):
-            state = self._get_state(site)
+            state, generation = self._get_state(site), self._table.generation
             try:
                 self._site_digests[site] = await self._exchange_parts(site, self._sites.links[site])
             except FedmatchError as error:
@@ -108,7 +117,7 @@ class PartExchanger:
                 self._errors[site] = str(error)
                 await asyncio.sleep(_RETRY_SECONDS)
                 return
-            self._exchanged_states[site] = state
+            self._exchanged_states[site], self._pulled_generations[site] = state, generation
             self._errors.pop(site, None)
 
     async def _exchange_parts(self, site: str, link: SiteLink) -> dict[str, str]:
