@@ -11,6 +11,7 @@ On one machine:
   servers are added, replaced and removed.
 - `catch-up` gets a twentieth as many, one at a time, after which only outdated nodes can answer.
 - `volumes` gets a tenth as many power losses and full disks. It needs root, and is left out otherwise.
+- `atlases` gets an eighth as many faults of single nodes, while a researcher submits, cancels and updates atlases.
 
 On separate machines, from the repository's root, with node directories from `fedmatch.deploy.nodes.create_nodes`:
 
@@ -35,6 +36,7 @@ it is a site, and copy its records. After changing files in a data directory, de
 import argparse
 import logging
 import multiprocessing
+import operator
 import os
 import shutil
 import signal
@@ -44,6 +46,7 @@ from collections import Counter
 from pathlib import Path
 
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
+from tests.faults.atlases import ATLAS_FAULTS, run_atlas_experiment
 from tests.faults.checker import OPERATION_TOTALS, print_report
 from tests.faults.defects import DEFECTS
 from tests.faults.experiment import Experiment, run_experiment
@@ -58,7 +61,7 @@ from tests.faults.injector import (
 from tests.faults.scenarios import SCENARIOS
 from tests.faults.volumes import can_mount_volumes
 
-_FAULT_DIVISORS = {"large": 6, "membership": 3, "catch-up": 20, "volumes": 10}
+_FAULT_DIVISORS = {"large": 6, "membership": 3, "catch-up": 20, "volumes": 10, "atlases": 8}
 _LARGE_RUN_FAULTS = tuple((kind, role) for kind, role in ALL_FAULTS if role == "shard" or kind in ("kill", "stop"))
 _MEMBERSHIP_FAULTS = (
     *MEMBERSHIP_CHANGES * 2,
@@ -121,15 +124,19 @@ def create_experiments(options):
             faults=draw_faults(CATCH_UP_KINDS, counts["catch-up"]), isolated_count=counts["catch-up"]
         ),
         "volumes": small._replace(faults=draw_faults(VOLUME_KINDS, counts["volumes"]), concurrency=8),
+        "atlases": small._replace(faults=draw_faults(ATLAS_FAULTS, counts["atlases"]), concurrency=3),
     }
     return {name: experiment for name, experiment in experiments.items() if experiment.faults}
 
 
 def run_experiments(experiments, directory):
     """Run two at a time, each in its own process because its relays need an interpreter lock. Return the records."""
-    arguments = [(experiment, directory / name) for name, experiment in experiments.items()]
+    arguments = [
+        (run_atlas_experiment if name == "atlases" else run_experiment, experiment, directory / name)
+        for name, experiment in experiments.items()
+    ]
     with multiprocessing.get_context("fork").Pool(2) as pool:
-        return pool.starmap(run_experiment, arguments, chunksize=1)
+        return pool.starmap(operator.call, arguments, chunksize=1)
 
 
 def main():
@@ -157,7 +164,7 @@ def main():
     experiments = create_experiments(options)
     if "volumes" in experiments and not can_mount_volumes():
         parser.error("the cluster `volumes` cannot mount a loop device; run as root, or pass --skip-volumes")
-    required_totals = ["sampled_summaries"]
+    required_totals = ["sampled_summaries"] * (options.only != "atlases")
     required_totals += ["moved_requests"] * ("membership" in experiments and not options.kind)
     if "burst" in experiments and len(experiments["burst"].faults) >= 2 * len(ALL_FAULTS) and not options.kind:
         required_totals += [*OPERATION_TOTALS, "worker_faults"]

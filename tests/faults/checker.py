@@ -11,6 +11,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from tests.faults.checks import CHECKS
+from tests.faults.checks.atlases import ATLAS_CHECKS, list_atlas_events
 from tests.faults.checks.copies import list_moved_requests
 from tests.faults.checks.stalls import list_overdue_replies
 from tests.faults.history import History
@@ -25,8 +26,9 @@ _MID_ROUND_SECONDS = 0.5
 
 def find_violations(history):
     """Return the distinct violations of each check that has any."""
-    violations = {check.__name__: list(dict.fromkeys(check(history))) for check in CHECKS}
-    if not any(
+    checks = ATLAS_CHECKS if list_atlas_events(history) else CHECKS
+    violations = {check.__name__: list(dict.fromkeys(check(history))) for check in checks}
+    if checks is CHECKS and not any(
         status["state"] == "succeeded" and not history.plans[run]["is_reference"]
         for run, status in history.outcomes.items()
     ):
@@ -53,6 +55,8 @@ def _is_sampled(summary, sample_size):
 
 def count_coverage(history):
     """Return how often each situation that the checks need has occurred."""
+    if events := list_atlas_events(history):
+        return Counter(event["event"].replace("-", "_") for event in events) + Counter(faults=len(history.faults))
     run_ids = {run_id for run_id, plan in history.plans.items() if not plan["is_reference"]}
     mid_round_faults = [fault for fault in list_mid_round_faults(history) if not fault["is_part"]]
     summaries = (e for e in history.list_events("site", "send", "StepOutput") if e.get("is_summary"))

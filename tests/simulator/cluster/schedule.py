@@ -168,7 +168,11 @@ class Schedule:
         consortium.block_routes(routes, -1)
 
 
+def draw_server_count(seed):
+    return Random(f"servers/{seed}").choice((1, 2, 3, 3, 3, 4, 6))
+
+
 def simulate_seed(seed, trace=None):
     """Return the counts of what has happened, or raise `ViolationError`."""
-    server_count = Random(f"servers/{seed}").choice((1, 2, 3, 3, 3, 4, 6))
+    server_count = draw_server_count(seed)
     return simulate_consortium(lambda consortium: Schedule(consortium, seed).execute_steps(), seed, server_count, trace)

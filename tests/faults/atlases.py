@@ -1,0 +1,73 @@
+"""The cluster `atlases`: a researcher keeps atlases in flight while nodes fail."""
+
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+
+from fedmatch.client import Client
+from fedmatch.site.atlas_export import load_atlas
+from tests.atlas.load import AtlasLoad
+from tests.faults.cluster import RecordedCluster, list_site_names
+from tests.faults.experiment import ROUND_DEADLINE_SECONDS
+from tests.faults.injector import Injector
+from tests.faults.node_faults import NODE_FAULTS
+from tests.faults.record import RecordWriter, compute_short_digest
+
+ATLAS_FAULTS = tuple(
+    (kind, role) for kind, (_, roles) in NODE_FAULTS.items() for role in roles if "removal" not in kind
+)
+"""A steward's removal of a run makes its atlas fail, as it should."""
+_DRAIN_SECONDS = 240.0
+
+
+def run_atlas_experiment(experiment, directory):
+    """Run `experiment` in `directory` and return the directory of its record."""
+    sites, stop_time = list_site_names(experiment.site_count), float("inf")
+    options = {"launcher": "process_faults", "round_deadline_seconds": ROUND_DEADLINE_SECONDS}
+    with (
+        RecordedCluster(directory, sites, experiment.server_count, experiment.shard_count, **options) as cluster,
+        (cluster.record_directory / "injector.jsonl").open("ab") as injector_file,
+        (cluster.record_directory / "client.jsonl").open("ab") as client_file,
+    ):
+        cluster.prepare_synthetic_sites(experiment.cell_count)
+        cluster.start_processes()
+        writer = RecordWriter("client", "client", client_file.fileno())
+        injector_writer = RecordWriter("injector", "injector", injector_file.fileno())
+        injector = Injector(cluster, injector_writer, writer, [], ROUND_DEADLINE_SECONDS)
+
+        def export_site(site, name):
+            with injector._steward.disk_locks[site]:
+                data = load_atlas(cluster.nodes[site].directory, name)
+            content = data.obs.to_csv().encode() + data.obsm["X_atlas"].tobytes()
+            return data.uns["atlas"]["version"], compute_short_digest(content)
+
+        def is_expired():
+            return time.monotonic() > stop_time + _DRAIN_SECONDS
+
+        load = AtlasLoad(lambda: Client(cluster.directory), export_site, writer.write_event, sites, is_expired)
+        stop_time = time.monotonic()
+        load.execute_references()
+        injector.save_reference_state()
+        stop_time = float("inf")
+        with ThreadPoolExecutor(experiment.concurrency) as executor:
+            futures = [
+                executor.submit(
+                    load.execute_plans,
+                    f"client-{index}",
+                    random.Random(f"{experiment.seed}/{index}"),
+                    lambda: time.monotonic() > stop_time,
+                )
+                for index in range(experiment.concurrency)
+            ]
+            try:
+                injector.inject_faults(experiment)
+            finally:
+                stop_time = time.monotonic()
+            process = SimpleNamespace(poll=lambda: all(future.done() for future in futures) or None)
+            injector.confirm_withdrawals_until_exit(process)
+        for future in futures:
+            future.result()
+        stop_time = time.monotonic()
+        load.record_list()
+    return cluster.record_directory

@@ -1,0 +1,195 @@
+"""Atlases as the load of a random schedule. Digests stand in for their labels, summaries and alignments."""
+
+import asyncio
+import time
+from collections import Counter
+from contextlib import ExitStack, contextmanager
+from functools import cache, partial
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, patch
+
+import msgspec
+import numpy as np
+
+from fedmatch.arrays import encode_arrays
+from fedmatch.atlas import client as atlas_client
+from fedmatch.atlas.alignment.schema import CLUSTER_COUNT, SHIFT_COUNT
+from fedmatch.deploy.nodes import get_node_directory
+from fedmatch.errors import UnavailableError
+from fedmatch.numerics.embedding import DIMENSION_COUNT
+from fedmatch.protocol import messages
+from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.releases import ReleaseContent
+from fedmatch.server.atlases import api
+from fedmatch.shard import service as shard
+from fedmatch.site import atlas_export
+from fedmatch.site.daemon import releases
+from fedmatch.site.daemon import service as site
+from fedmatch.site.daemon.atlas_releases import AtlasSender
+from fedmatch.site.storage.atlases import create_alignment_store
+from fedmatch.site.storage.layout import load_layout
+from tests.atlas.load import AtlasLoad, find_atlas_violations
+from tests.simulator.cluster.consortium import SITES, simulate_consortium
+from tests.simulator.cluster.network import Network
+from tests.simulator.cluster.schedule import Schedule, draw_server_count
+from tests.simulator.method import create_spec, require
+
+_LOAD_SECONDS, _DRAIN_SECONDS = 50.0, 250.0
+_LABELS = msgspec.msgpack.encode(ReleaseContent(b"labels"))
+
+
+class _LabelHandler(releases.ReleaseHandler):
+    """The receiver verifies and stores a release as in production. Its content is constant and not encrypted."""
+
+    async def _create_key(self, signed_release):
+        await asyncio.to_thread(self._verify_request, signed_release, is_sender=False)
+        return messages.ReleaseKey(signed_release)
+
+    async def _send_release(self, signed_release, signed_key, server):
+        await asyncio.to_thread(self._verify_request, signed_release, is_sender=True)
+        return messages.Release(signed_release, b"", signed_release)
+
+    async def _receive_release(self, signed_release, ciphertext, signature):
+        request, record = await asyncio.to_thread(self._verify_request, signed_release, is_sender=False)
+        await asyncio.to_thread(self._store_release, request, record, _LABELS)
+        return messages.ReleaseStored()
+
+
+class _SummarySender(AtlasSender):
+    """A summary is the final version of each run of the site."""
+
+    cache_labels = AsyncMock()
+
+    async def handle_message(self, message, server):
+        return await asyncio.to_thread(self._create_summary, message.key, message.dataset)
+
+    def _create_summary(self, key, name):
+        try:
+            runs = self._find_dataset(key, name)[0].group_dataset_runs(self._host.site)[name]
+        except (UnavailableError, RejectionError) as error:
+            return messages.Rejected("unavailable", str(error))
+        records = [self._host.ledger.read_record(run.run_id) for run in runs]
+        if not all(record and record.has_result for record in records):
+            return messages.ReleasePending(0.0)
+        alignment = create_alignment_store(self._layout).read_file(key)
+        versions = "".join(record.commits[-1].version for record in records)
+        return messages.AtlasSummary(versions.encode(), alignment and alignment.digest)
+
+
+def _align_summaries(message):
+    def create_alignment(run_count):
+        shapes = {
+            "rotations": (run_count, DIMENSION_COUNT, DIMENSION_COUNT),
+            "offsets": (run_count, DIMENSION_COUNT),
+            "centroids": (CLUSTER_COUNT, DIMENSION_COUNT),
+            "shifts": (SHIFT_COUNT, CLUSTER_COUNT, DIMENSION_COUNT),
+            "axis_shift": 1,
+        }
+        return encode_arrays({name: np.zeros(shape, np.float32) for name, shape in shapes.items()})
+
+    return messages.Aligned({n: create_alignment(sum(n in pair for pair in message.pairs)) for n in message.summaries})
+
+
+def _list_datasets(_client):
+    spec = create_spec(0)
+    sides = {name: name.partition("-")[0] for name in SITES}
+    return {
+        f"{name}/cells": messages.DatasetInfo("cells", spec.get_dataset(side), side, 1000, 100, ())
+        for name, side in sides.items()
+    }
+
+
+@contextmanager
+def patch_atlas_environment():
+    """Enter it after `patch_environment`, and before a node starts."""
+
+    def create_registry(*arguments, create_registry=site.DatasetRegistry):
+        (registry := create_registry(*arguments)).check_parties = lambda request: None
+        return registry
+
+    replacements = {
+        site: {"DatasetRegistry": create_registry, "ReleaseHandler": _LabelHandler, "AtlasSender": _SummarySender},
+        releases: {"validate_content": lambda *_: None},
+        shard: {"_align": _align_summaries},
+        api: {"get_request_identity": Network.get_request_identity},
+        atlas_client.AtlasClient: {"_list_visible_datasets": _list_datasets},
+        atlas_client.plan: {"resolve_links": lambda *_, **__: SimpleNamespace(links=())},
+    }
+    with ExitStack() as stack:
+        for target, attributes in replacements.items():
+            stack.enter_context(patch.multiple(target, **attributes))
+        yield
+
+
+def _export_site(consortium, site_name, name):
+    """Apply the production checks of an export, and return the version and the digests that it would have."""
+    layout = load_layout(get_node_directory(consortium.directory, site_name))
+    if not consortium.processes[site_name].is_running:
+        raise UnavailableError("the site is down")
+    atlas = atlas_export._find_part(layout, name, None)
+    for run in atlas.runs:
+        atlas_export._check_run_is_complete(layout, atlas, site_name, run)
+    atlas_export.read_alignment(layout, atlas, "cells")
+    digest = create_alignment_store(layout).read_file(atlas.key).digest
+    return atlas.header.version, (digest, atlas.header.reference_key is not None)
+
+
+class AtlasSchedule(Schedule):
+    """The faults and the changes of servers of `Schedule`. The researchers submit atlases instead of runs."""
+
+    def __init__(self, consortium, seed):
+        super().__init__(consortium, seed)
+        self.events = []
+
+    def _write_event(self, event, **fields):
+        self._consortium.log_event(f"{event} {fields}")
+        self.events.append({"event": event, **fields})
+
+    def create_load(self, client_name):
+        deadline = time.monotonic() + _DRAIN_SECONDS
+        create_client, export_site = (
+            partial(self._consortium.create_client, client_name),
+            partial(_export_site, self._consortium),
+        )
+        return AtlasLoad(create_client, export_site, self._write_event, SITES, lambda: time.monotonic() > deadline)
+
+    def _send_requests(self, name):
+        """An atlas may need the operator's last steps, which follow these requests."""
+
+    async def execute_steps(self):
+        consortium, loads = self._consortium, []
+        await asyncio.sleep(3)
+        for name in ("client-1", "client-2"):
+            arguments = name, Random(f"{self._seed}/{name}"), lambda: time.monotonic() > _LOAD_SECONDS
+            loads.append(consortium.start_researcher(name, self.create_load(name).execute_plans, *arguments))
+        totals = await super().execute_steps()
+        await asyncio.gather(*loads)
+        await consortium.start_researcher("client-3", self.create_load("client-3").record_list)
+        return totals + Counter(event.get("method", event["event"]) for event in self.events)
+
+
+@cache
+def _simulate_references():
+    async def execute_references(consortium):
+        schedule = AtlasSchedule(consortium, 0)
+        with patch_atlas_environment():
+            await asyncio.sleep(3)
+            await consortium.start_researcher("client", schedule.create_load("client").execute_references)
+        return schedule.events
+
+    return simulate_consortium(execute_references, 0, 1)
+
+
+def simulate_atlas_seed(seed, trace=None):
+    """Return the counts of what has happened, or raise `ViolationError`."""
+
+    async def execute_schedule(consortium):
+        with patch_atlas_environment():
+            totals = await (schedule := AtlasSchedule(consortium, seed)).execute_steps()
+        violations = list(find_atlas_violations(references + schedule.events))
+        require(not violations, "%s", "; ".join(violations))
+        return totals
+
+    references = _simulate_references()
+    return simulate_consortium(execute_schedule, seed, draw_server_count(seed), trace)

@@ -1,0 +1,82 @@
+"""Atlases under the random schedule, and at its limits."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from fedmatch.errors import UnavailableError
+from fedmatch.server import writes
+from fedmatch.site.daemon.atlas_runs import AtlasRunner
+from tests.simulator.cluster.atlases import patch_atlas_environment, simulate_atlas_seed
+from tests.simulator.cluster.consortium import SITES, simulate_consortium
+from tests.simulator.cluster.scenario import STEP_SECONDS, Scenario
+
+
+def simulate_without_shards(schedule, server_count):
+    """The atlases of `schedule(scenario)` stay unfinished until it starts a shard."""
+
+    async def execute_schedule(consortium):
+        with patch_atlas_environment():
+            await asyncio.sleep(STEP_SECONDS)
+            (scenario := Scenario(consortium)).kill_nodes("shard-1")
+            await schedule(scenario)
+
+    simulate_consortium(execute_schedule, 0, server_count, shard_count=1)
+
+
+def test_promises_hold_under_faults_and_changes_of_servers():
+    totals = sum(map(simulate_atlas_seed, range(3)), Counter())
+    assert all(totals[name] >= 3 for name in ("atlas-end", "cancel_atlas", "update_atlas", "atlas-export-refusal"))
+
+
+def test_server_with_an_old_disk_does_not_hide_a_cancellation():
+    async def execute_schedule(scenario):
+        await scenario.call_client("submit_atlas", "immune", "label")
+        snapshots = await scenario.take_snapshots("server-1")
+        scenario.kill_nodes("server-3")
+        await scenario.call_client("cancel_atlas", "immune")
+        scenario.kill_nodes("server-2", *SITES)
+        await scenario.restart_nodes("server-1", snapshots=snapshots)
+        await scenario.restart_nodes("server-3")
+        with pytest.raises(UnavailableError, match="the others have not heard from every site since their start"):
+            await scenario.call_client("get_atlas_status", "immune")
+        await scenario.restart_nodes(*SITES)
+        await asyncio.sleep(STEP_SECONDS)
+        assert (await scenario.call_client("get_atlas_status", "immune")).state == "cancelled"
+
+    simulate_without_shards(execute_schedule, 3)
+
+
+def test_atlas_whose_runs_exceed_the_capacity_is_refused_until_others_end(monkeypatch):
+    monkeypatch.setattr(writes, "MAX_UNFINISHED_COUNT", 3)
+    monkeypatch.setattr(writes, "_RESERVED_UNFINISHED_COUNT", 1)
+
+    async def execute_schedule(scenario):
+        await scenario.call_client("submit_atlas", "first", "label")
+        await asyncio.sleep(STEP_SECONDS)
+        with pytest.raises(UnavailableError, match="server-1 has 2 unfinished runs, and no capacity for 2 more"):
+            await scenario.call_client("submit_atlas", "second", "label")
+        assert [status.name for status in await scenario.call_client("list_atlases")] == ["first"]
+        await scenario.call_client("submit_atlas", "first", "label")
+        await scenario.call_client("cancel_atlas", "first")
+        await asyncio.sleep(STEP_SECONDS)
+        await scenario.call_client("submit_atlas", "second", "label")
+
+    simulate_without_shards(execute_schedule, 1)
+
+
+def test_site_does_not_poll_a_queued_run_and_follows_its_end_at_once(monkeypatch):
+    steps, take_step = [], AtlasRunner._take_step
+    monkeypatch.setattr(AtlasRunner, "_take_step", lambda runner, run: steps.append(run) or take_step(runner, run))
+
+    async def execute_schedule(scenario):
+        await scenario.call_client("submit_atlas", "immune", "label")
+        await asyncio.sleep(STEP_SECONDS)
+        steps.clear()
+        await asyncio.sleep(30)
+        assert not steps
+        scenario.consortium.start_node("shard-1")
+        assert (await scenario.call_client("wait_for_atlas", "immune", timeout_seconds=10)).state == "succeeded"
+
+    simulate_without_shards(execute_schedule, 1)
