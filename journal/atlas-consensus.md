@@ -15,7 +15,19 @@ cannot change a byte. The mean partner has an accuracy of 0.719, and the best on
 | `match_score` | 0.775 | 0.766 |
 | **`match_label_score`** | 0.777 | 0.794 |
 
-Under the default floor, `mibi_dcis` gains 0.030 instead of the target of 0.05. Its partners share their four donors.
+Under the default floor, `mibi_dcis` gains 0.030 instead of the target of 0.05. Its partners share their four donors, and make
+the same errors.
+
+| Under the default floor (mean partner 0.832); without it (0.719) | Accuracy |
+|---|---|
+| **The vote** | 0.862; 0.777 |
+| With squared weights; fourth powers | 0.863; 0.779 and 0.863; 0.780 |
+| With the votes of the cell's meta-cell and five neighbours added | 0.863; 0.779 |
+| An oracle that picks a correct partner whenever there is one | 0.873; 0.865 |
+| Also labelling the cells that no partner has matched, by their neighbours | 0.880; 0.782 |
+
+The oracle gains 0.041, so no vote reaches the target on this split. The last row comes close, but gives a label to cells that
+every run's lineage check has left out. It was rejected.
 
 A site computes the vote at each export instead of storing it. A stored consensus would need its own mirror, erasure and
 repair, and would go stale after a withdrawal.
@@ -23,15 +35,33 @@ repair, and would go stale after a withdrawal.
 ## Swapped labels
 
 Naming the partner with the lowest agreement always blames one, even if all are right. The warning therefore tests each pair
-of labels in the table `n` of a partner's labels against the consensus of the others. Both `n[a, b]` and `n[b, a]` must be 20 or more.
+of labels in a table `n` of a partner's labels against the others'.
+
+The first rules counted cells against the others' consensus, and needed 20 cells in both `n[a, b]` and `n[b, a]`.
 
 | Rule | Flagged, of 2,205 swaps | Partners flagged without a swap, of 164 |
 |---|---|---|
 | Each of the two exceeds twice its row's diagonal | 89.3% | 0 |
-| Each exceeds its row's diagonal | 90.9% | 2 |
-| **Their sum exceeds that of the diagonals** | 92.4% | 2 |
-| Their product exceeds that of the diagonals | 92.6% | 10 |
-| The same, with a minimum of 10 | 94.0% | 19 |
+| Their sum exceeds that of the diagonals | 91.7% | 2 |
+| Their product exceeds that of the diagonals, with a minimum of 10 | 94.0% | 19 |
 
-The chosen rule says that exchanging the labels would raise the agreement. These figures are with `match_score`; with the chosen
-weight it flags 91.7%. That misses the target of 95%, which none of these rules reached.
+The guess was that the comparison was too weak. But every comparison stopped at 91.9% with that minimum: one of the two labels
+often wins hardly any cell among the others. The next rules therefore sum the others' votes instead of their winners, and divide
+`n[a, b]` by the geometric mean of its row's and its column's sum. The **gain** is the two entries less the two diagonals.
+
+| Rule | Flagged | Of the swaps of labels with 1% to 5% | False |
+|---|---|---|---|
+| The second rule above | 91.7% | 62.8% | 2 |
+| Gain above 0, for labels with 4% of the cells | 99.8% | Mostly untested | 1 |
+| Gain above 0.5, for labels with 50 cells | 99.0% | 58.4% | 0 |
+| The same with 20 cells | 99.0% | 93.8% | 2 |
+| **The same, if the others give both labels** | 97.3% | Not measured | 0 |
+
+The limit of 4% only fits the benchmark's own limit of 5%. The last condition keeps another vocabulary from being called a swap.
+
+## The researcher's report
+
+The plan was a further release of each site's agreement with its partners. That shows a partner's labels to the researcher, so
+it would need the consent of both policies. The map already has every site's own labels in axes that depend on no label. The
+same rule on nearest populations flags 97.7% of 665 swaps and none of 57 unchanged datasets, and also compares sites that were
+never matched. There is therefore no such release.

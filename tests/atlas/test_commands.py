@@ -187,6 +187,7 @@ def test_refused_labels_pause_the_atlas_until_the_steward_allows_them(cluster, c
             load_atlas(get_directory(cluster, "protein-1"), "paused")
         (summary,) = (s for s in run_json_command("site", "atlases", "--directory", directory) if s["name"] == "paused")
         assert summary["missing_policy_entries"] == {"synthetic": {"released_labels": ["label"]}}
+        assert summary["label_columns"] == {"synthetic": "label"}
         run_command("atlas", "wait", "paused", "--cluster", cluster.directory, "--timeout", 0, expected_code=5)
         with pytest.raises(InputError, match="cancel it before you remove it"):
             client.remove_atlas("paused")

@@ -322,6 +322,8 @@ def list_site_atlases(directory: NodeDirectory, as_json: JsonFlag = False) -> No
             f"{summary.researcher}/{summary.name}  version {summary.version}  {summary.state:<10}  "
             f"{summary.complete_run_count} of {summary.run_count} runs of this site are complete"
         )
+        for dataset, column in summary.label_columns.items():
+            print(f"  dataset {dataset} sends the labels of column {column!r}")
         for dataset, entries in summary.missing_policy_entries.items():
             for key, names in entries.items():
                 need = "is not true" if key.startswith("atlas_") else f"lacks {json.dumps(names)}"

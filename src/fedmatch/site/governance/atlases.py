@@ -21,6 +21,8 @@ class AtlasSummary(msgspec.Struct, frozen=True):
     """Of this site's runs: complete, pending, failed or cancelled, or superseded by a version without this site."""
     run_count: int
     complete_run_count: int
+    label_columns: dict[str, str]
+    """By dataset, the annotation that it sends to its partners and the researcher."""
     missing_policy_entries: dict[str, dict[str, list[str]]]
     """By dataset and key of policy.toml, what the atlas needs and the policy does not allow: names, or `true`."""
 
@@ -65,9 +67,13 @@ def _summarize_part(
                 entries = missing.setdefault(run.request.get_dataset_name(run.request.get_side(site)), {})
                 entries[key] = sorted({*entries.get(key, ()), *names})
     header, counts = atlas.header, (len(progress), sum(run.has_labels for run in progress))
-    return AtlasSummary(
-        header.name, header.researcher, header.version, _get_state(atlas, progress, is_aligned), *counts, missing
-    )
+    columns = {
+        name: column
+        for name, runs in atlas.group_dataset_runs(site).items()
+        if (column := header.settings.get_label_column(site, runs[0].request.get_side(site)))
+    }
+    state = _get_state(atlas, progress, is_aligned)
+    return AtlasSummary(header.name, header.researcher, header.version, state, *counts, columns, missing)
 
 
 def summarize_atlases(layout: SiteLayout) -> list[AtlasSummary]:
