@@ -2,9 +2,9 @@ PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/.installed
 WARMED := .venv/.warmed
-# Tests start their own multi-process clusters, so more than 12 workers only add contention.
+# Tests start their own multi-process clusters, so more than 18 workers only add contention.
 TEST_WORKERS ?= $(shell nproc 2>/dev/null || echo auto)
-MAX_TEST_WORKERS ?= 12
+MAX_TEST_WORKERS ?= 18
 
 .PHONY: setup test lint kernels demo bench bench-scale bench-site accuracy faults rolling-upgrade portability lock
 

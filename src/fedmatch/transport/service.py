@@ -76,7 +76,7 @@ def run_service(directory: Path, main: Coroutine[Any, Any, None]) -> None:
         _start_metrics_server(load_node_config(directory))
         monitor = asyncio.create_task(_monitor_expiry(directory))
         try:
-            await main
+            await asyncio.create_task(main)  # It starts after the first check of the certificate.
         finally:
             monitor.cancel()
 
