@@ -455,6 +455,8 @@ class SiteStatus(Message, frozen=True):
     """Whether the site cannot send this server a change of its catalog, because its audit log is not writable."""
     atlas_digest: str = ""
     """Changes with the site's `AtlasDigests`. Empty if it holds no atlas."""
+    slow_servers: tuple[Name, ...] = ()
+    """Those of `servers` that have reported `is_slow`. They count as having declined every run."""
     worker_counts: tuple[int, int] = (0, 0)
     """The site's ready workers, and all that it expects."""
 
@@ -472,6 +474,8 @@ class ServerStatus(Message, frozen=True):
     """None in a status to a shard that precedes the server's first scheduling pass."""
     has_other_shard: bool = False
     """In the first status to a shard: whether the server has a working one already, and so needs no loan."""
+    is_slow: bool = False
+    """To a site: whether the server's ledger is slow, so that another one should drive the runs."""
 
 
 # Assignment: a server calls a lead shard, which calls other shards.

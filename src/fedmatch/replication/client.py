@@ -2,7 +2,7 @@
 
 import functools
 import random
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Concatenate, ParamSpec, TypeVar
 
@@ -153,11 +153,9 @@ class QuorumClient(ServerPool):
     ) -> tuple[str, _Reply]:
         """Return the name and the reply of the first server that answers, among those of `run_id` or among all."""
         errors = list[FedmatchError]()
-        for server in self._rank_holders(run_id) if run_id else self._shuffle_servers():
-            try:
-                return server, self.post_request(server, request, reply_type, wait_seconds)
-            except (UnavailableError, NotFoundError) as error:
-                errors.append(error)
+        requests = ((server, request) for server in (self._rank_holders(run_id) if run_id else self._shuffle_servers()))
+        for server, reply in self.post_in_turn(requests, reply_type, errors, wait_seconds=wait_seconds):
+            return server, reply
         raise combine_errors(errors)
 
     @_repeat_for_new_servers
@@ -171,12 +169,9 @@ class QuorumClient(ServerPool):
     def read_sites(self, names: tuple[str, ...]) -> tuple[str, list[api.SiteInfo]]:
         """Return a server that has answered, and each site as a server that it reaches sees it, or else its newest."""
         replies, errors, sites = dict[str, list[api.SiteInfo]](), list[FedmatchError](), list[api.SiteInfo]()
-        for server in self._shuffle_servers():
-            try:
-                replies[server] = self.post_request(server, api.GetSites(names), list[api.SiteInfo])
-            except (UnavailableError, NotFoundError) as error:
-                errors.append(error)
-                continue
+        requests = ((server, api.GetSites(names)) for server in self._shuffle_servers())
+        for server, reply in self.post_in_turn(requests, list[api.SiteInfo], errors):
+            replies[server] = reply
             sites = list(map(select_newest_site, zip(*replies.values(), strict=True)))
             if all(site.is_connected for site in sites) or len(replies) >= COPY_COUNT:
                 break
@@ -189,16 +184,23 @@ class QuorumClient(ServerPool):
         """Return replies whose merge may be reported. Unless one server is current, all that respond are asked."""
         wait_seconds = request.wait_seconds if isinstance(request, api.GetStatus) else 0.0
         replies, errors, servers = dict[str, api.StatusReply](), list[FedmatchError](), self._rank_holders(run_id)
-        while servers:
-            owners = {reply.server for reply in replies.values()}
-            servers.remove(server := max(servers, key=owners.__contains__))
-            if self.is_avoided(server) and server not in owners and self._is_reportable(run_id, replies):
-                continue
-            try:
-                reply = replies[server] = self.post_request(server, request, api.StatusReply, wait_seconds)
-            except (UnavailableError, NotFoundError, PolicyError) as error:
-                errors.append(error)
-                continue
+
+        def iterate_requests() -> Iterator[tuple[str, api.Request]]:
+            while servers:
+                owners = {reply.server for reply in replies.values()}
+                servers.remove(server := max(servers, key=owners.__contains__))
+                if server in owners or not (self.is_avoided(server) and self._is_reportable(run_id, replies)):
+                    yield server, request
+
+        for server, reply in self.post_in_turn(
+            iterate_requests(),
+            api.StatusReply,
+            errors,
+            is_sufficient=lambda: self._is_reportable(run_id, replies),
+            wait_seconds=wait_seconds,
+            tolerated_errors=(UnavailableError, NotFoundError, PolicyError),
+        ):
+            replies[server] = reply
             self._note_owner(reply)
             is_final = reply.is_current and (reply.is_terminal or reply.server == server)
             if is_final and self._is_reportable(run_id, replies):
@@ -268,13 +270,10 @@ class QuorumClient(ServerPool):
             loads = self._probe_loads([server for server in servers if not self.is_avoided(server)])
             servers.sort(key=lambda server: (server not in loads, loads.get(server, 0)))
             request = replace(request, loads=loads)
-        for server in servers:
-            try:
-                replies[server] = self.post_request(server, request, api.StatusReply)
-            except (UnavailableError, NotFoundError) as error:
-                errors.append(error)
-                continue
-            self._note_owner(replies[server])
+        requests = ((server, request) for server in servers)  # Lazy: the loop changes `request`.
+        for server, reply in self.post_in_turn(requests, api.StatusReply, errors):
+            replies[server] = reply
+            self._note_owner(reply)
             if isinstance(request, api.SubmitRun):
                 request = replace(request, is_assigned=True)
             if is_confirmed(replies):
@@ -338,11 +337,17 @@ class QuorumClient(ServerPool):
         names = frozenset.union(*groups)
         run_lists, errors = dict[str, api.RunList](), list[FedmatchError]()
 
-        def query_servers(servers: Iterable[str], *, needs_sites: bool) -> str | None:
+        def query_servers(servers: Collection[str], *, needs_sites: bool, omits_overdue: bool = False) -> str | None:
             request = api.ListRuns(count, include_unfinished, needs_sites=needs_sites, run_id_prefix=key or "")
-            replies, new_errors = self.broadcast_request(sorted(servers), request, api.RunList)
-            run_lists.update(replies)
-            errors.extend(new_errors)
+            for server, run_list in self.post_in_turn(
+                [(server, request) for server in sorted(servers)],
+                api.RunList,
+                errors,
+                is_sufficient=lambda: omits_overdue and bool(run_lists),
+                first_count=len(servers),
+                tolerated_errors=(FedmatchError,),
+            ):
+                run_lists[server] = run_list
             for other_servers in {reply.servers for reply in run_lists.values()} - {frozenset(), placement.servers}:
                 if not self.members.membership.version:
                     return api.describe_other_servers(other_servers)
@@ -351,9 +356,13 @@ class QuorumClient(ServerPool):
             return describe_list_gap(current, groups)
 
         avoided_servers = frozenset(filter(self.is_avoided, names))
-        gap = query_servers(names - avoided_servers, needs_sites=bool(avoided_servers))
-        if not (gap := gap and query_servers(avoided_servers or run_lists, needs_sites=True)):
-            return run_lists
+        gap = query_servers(names - avoided_servers, needs_sites=bool(avoided_servers), omits_overdue=True)
+        if gap and not avoided_servers:
+            gap = query_servers(list(run_lists), needs_sites=True)
+        if gap and (missing_servers := names - run_lists.keys()):
+            gap = query_servers(missing_servers, needs_sites=True)
+        if not gap:
+            return dict(sorted(run_lists.items()))
         error = combine_errors([UnavailableError(f"the list of runs may be incomplete: {gap}"), *errors])
         if not isinstance(error, UnavailableError):
             raise error

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -13,6 +14,10 @@ from fedmatch.transport.events import wait_for_event
 
 _BLOCKED_SECONDS = 2.5
 """Below a client's timeout, so that the client gets the cause and tries the next server."""
+_SLOW_SECONDS = 0.4
+"""With writes that take this long, a run would last several times longer than at another server."""
+_SLOW_HOLD_SECONDS = 10.0
+"""How long a slow write counts. Each change of a run's owner repeats a round."""
 _POLL_SECONDS = 0.25
 _MAX_BATCH_COUNT = 32
 """Each statement waits for the GIL, so at a saturated server a long transaction would look like a blocked disk."""
@@ -45,9 +50,15 @@ class WriteBatch:
 class LedgerWorker:
     """Runs the operations on one thread, so that their results arrive in the order of the calls."""
 
-    def __init__(self, server: str) -> None:
-        self._server = server
+    def __init__(self, server: str, on_slow: Callable[[], None] = lambda: None) -> None:
+        self._server, self._on_slow = server, on_slow
         self._executor, self._timer = ThreadPoolExecutor(1), OperationTimer()
+        self._slow_end_time = 0.0
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether the current operation or a recent one has been slow."""
+        return self._timer.get_longest_seconds() > _SLOW_SECONDS or time.monotonic() < self._slow_end_time
 
     def get_blocked_seconds(self) -> float:
         """Return how long the current operation has taken, or 0 while that is normal."""
@@ -63,8 +74,13 @@ class LedgerWorker:
             raise BlockedLedgerError(reason)
 
     def _execute_operation(self, operation: Callable[..., _Result], *arguments: Any) -> _Result:
-        with self._timer.track_operation():
-            return operation(*arguments)
+        start_time = time.monotonic()
+        try:
+            with self._timer.track_operation():
+                return operation(*arguments)
+        finally:
+            if (now := time.monotonic()) > start_time + _SLOW_SECONDS:
+                self._slow_end_time = now + _SLOW_HOLD_SECONDS
 
     def start_operation(self, operation: Callable[..., _Result], *arguments: Any) -> asyncio.Future[_Result]:
         self.check_not_blocked()
@@ -82,6 +98,8 @@ class LedgerWorker:
         is_applied = asyncio.Event()  # After a timeout, `future` can be done although its callbacks have not run.
         future.add_done_callback(lambda _: is_applied.set())
         while not await wait_for_event(is_applied, _POLL_SECONDS):
+            if self.is_slow:
+                self._on_slow()
             self.check_not_blocked()
         return future.result()
 

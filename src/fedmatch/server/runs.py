@@ -89,7 +89,7 @@ class ActiveRun:
 
 class RunTable:
     def __init__(self, server: str, ledger: Ledger, on_change: Callable[[], None]) -> None:
-        self.ledger, self.worker = ledger, LedgerWorker(server)
+        self.ledger, self.worker = ledger, LedgerWorker(server, on_change)
         self.active = {record.run_id: ActiveRun(record) for record in ledger.list_unsettled_records()}
         self.on_addition: Callable[[RunRecord], None] = lambda record: None
         """Called with each record that has gained something which its sites may not learn from a driver."""

@@ -169,6 +169,7 @@ class SiteRegistry:
         if protein is None or rna is None:
             return None
         declined = [name for name, run_ids in protein.declined_runs.items() if record.run_id in run_ids]
+        declined += protein.slow_servers
         drivers = self._members.placement.get_holders(record.run_id)
         return select_owner(record.run_id, drivers, protein.servers, rna.servers, declined, record.preferred_server)
 
@@ -205,7 +206,12 @@ class SiteRegistry:
     def announce_status(self, is_ready: bool, is_ledger_available: bool, declined_records: Sequence[RunRecord]) -> None:
         self.catch_up.follow_placement()
         status = messages.ServerStatus(
-            is_ready, messages.NODE_VERSION, is_ledger_available, (), self._members.membership.version
+            is_ready,
+            messages.NODE_VERSION,
+            is_ledger_available,
+            (),
+            self._members.membership.version,
+            is_slow=self._runs.worker.is_slow,
         )
         declined_runs: dict[str, tuple[str, ...]] = {}
         for record in declined_records:

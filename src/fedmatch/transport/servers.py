@@ -3,9 +3,11 @@
 import math
 import ssl
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
+from itertools import islice
 from numbers import Integral, Real
 from pathlib import Path
 from typing import TypeVar
@@ -19,11 +21,16 @@ from fedmatch.protocol.messages import Membership, Message
 from fedmatch.transport.config import ServerAddress, load_node_config
 from fedmatch.transport.https import ServerEndpoint
 from fedmatch.transport.membership import MembershipStore
+from fedmatch.transport.race import Race
 
 _Reply = TypeVar("_Reply")
 _TIMEOUT_SECONDS = 4.0
 _AVOIDANCE_SECONDS = 30.0
 """How long a server that gave no response is asked last."""
+_MIN_OVERDUE_SECONDS, _OVERDUE_FACTOR = 0.5, 3.0
+"""A request is overdue after this time, or this multiple of the usual latency if that is longer."""
+_LATENCY_WEIGHT = 0.25
+"""Of the last reply in the usual latency."""
 _MAX_THREAD_COUNT = 64
 _ERROR_TYPES: dict[int, type[FedmatchError]] = {404: NotFoundError, api.HIDDEN_STATUS_CODE: PolicyError}
 
@@ -53,6 +60,7 @@ class ServerPool:
         self._endpoints: dict[ServerAddress, tuple[ssl.SSLContext, ServerEndpoint]] = {}
         self._other_addresses: dict[str, ServerAddress] = {}
         self._failure_times: dict[str, float] = {}
+        self._latency_seconds = 0.0
         self._revocation_digests: dict[str, str] = {}
         """That of each server whose lists this node has adopted. The node may know of further revocations."""
 
@@ -105,6 +113,7 @@ class ServerPool:
     def _post_request(
         self, server: str, request: Message, reply_type: type[_Reply], timeout_seconds: float, path: str
     ) -> _Reply:
+        start_time = time.monotonic()
         status, data = self._send_request(server, request, timeout_seconds, path)
         while status == api.OTHER_REVOCATIONS_STATUS_CODE:
             digest, lists = msgspec.msgpack.decode(data, type=tuple[str, list[bytes]])
@@ -120,8 +129,55 @@ class ServerPool:
         if status != 200:
             error_type = _ERROR_TYPES.get(status, UnavailableError if status >= 500 else InputError)
             raise error_type(data.decode(errors="replace"))
-        self._failure_times.pop(server, None)
+        if self._failure_times.get(server, math.inf) <= start_time:  # A reply to an abandoned request does not count.
+            self._failure_times.pop(server, None)
         return msgspec.msgpack.decode(data, type=reply_type)
+
+    def post_in_turn(
+        self,
+        requests: Iterable[tuple[str, Message]],
+        reply_type: type[_Reply],
+        errors: list[FedmatchError],
+        *,
+        is_sufficient: Callable[[], bool] = bool,
+        wait_seconds: float = 0.0,
+        first_count: int = 1,
+        tolerated_errors: tuple[type[FedmatchError], ...] = (UnavailableError, NotFoundError),
+    ) -> Iterator[tuple[str, _Reply]]:
+        """Yield the servers' replies as they arrive, add the `tolerated_errors` to `errors`, and raise any other.
+
+        After the first `first_count`, the next of `requests` is taken once the earlier ones have ended or are overdue,
+        so a slow server costs little more than a dead one. The overdue ones are awaited unless `is_sufficient()`.
+        """
+        race, requests = Race[_Reply](is_concurrent=len(self.names) > 1), iter(requests)
+        overdue_seconds = wait_seconds + max(_MIN_OVERDUE_SECONDS, _OVERDUE_FACTOR * self._latency_seconds)
+        common_seconds, count = 0.0, first_count
+        """What another server has needed too, for example because it has waited for the same site."""
+        try:
+            while True:
+                due_time = max(race.start_times.values(), default=-math.inf) + overdue_seconds
+                ended = race.take_result(due_time + common_seconds)
+                if not ended and (started := list(islice(requests, count))):
+                    for server, request in started:
+                        race.start_call(server, partial(self.post_request, server, request, reply_type, wait_seconds))
+                    count = 1
+                    continue
+                if not ended and (is_sufficient() or not (ended := race.take_result(None))):
+                    return
+                server, result, seconds = ended
+                if isinstance(result, tolerated_errors):
+                    errors.append(result)
+                elif isinstance(result, Exception):
+                    raise result
+                else:
+                    common_seconds = max(common_seconds, seconds - wait_seconds)
+                    if not wait_seconds:
+                        self._latency_seconds += _LATENCY_WEIGHT * (seconds - self._latency_seconds)
+                    yield server, result
+        finally:
+            now = time.monotonic()
+            overdue = [server for server, start_time in race.start_times.items() if now >= start_time + overdue_seconds]
+            self._failure_times |= dict.fromkeys(overdue, now)
 
     def broadcast_request(
         self,

@@ -9,6 +9,7 @@ import sqlite3
 import time
 from concurrent.futures import Executor, Future
 from contextlib import ExitStack, contextmanager
+from queue import Empty
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock, patch
 
@@ -22,7 +23,7 @@ from fedmatch.site.daemon import service as site
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.governance import confirmation, egress
-from fedmatch.transport import endpoints, servers
+from fedmatch.transport import endpoints, race, servers
 from tests.simulator.cluster.loop import wait_for_result
 from tests.simulator.method import Dataset, HashModel, solve_round
 from tests.simulator.site import create_model
@@ -43,6 +44,22 @@ class _InlineExecutor(Executor):
         except Exception as error:
             future.set_exception(error)
         return future
+
+
+class _VirtualQueue(asyncio.Queue):
+    """The interface of `SimpleQueue`, for the simulated threads."""
+
+    put = asyncio.Queue.put_nowait
+
+    def get(self, timeout):
+        async def wait_for_item():
+            try:
+                async with asyncio.timeout(timeout):
+                    return await asyncio.Queue.get(self)
+            except TimeoutError:
+                raise Empty from None
+
+        return wait_for_result(wait_for_item()) if self.empty() else self.get_nowait()
 
 
 class _UnflushedDatabase(sqlite3.Connection):
@@ -94,6 +111,7 @@ def _list_replacements(loop, network, databases):
             "ServerEndpoint": network.create_endpoint,
             "ThreadPoolExecutor": _InlineExecutor,
         },
+        race: {"start_thread": lambda function: loop.run_in_executor(None, function), "SimpleQueue": _VirtualQueue},
         operator: {"ThreadPoolExecutor": _InlineExecutor},
         server: {
             "start_listener": network.start_listener,

@@ -174,7 +174,8 @@ class ServerLinks:
         is_idle = not (self._is_needed(link.name) or link.connection.is_peer_watching)
         if is_idle and sent and sent.servers.get(link.name) == status.servers.get(link.name):
             link.status_due_time = link.status_due_time or now + _STATUS_DELAY_SECONDS
-            if now < link.status_due_time and replace(sent, servers=status.servers) == status:
+            with_other_servers = replace(sent, servers=status.servers, slow_servers=status.slow_servers)
+            if now < link.status_due_time and with_other_servers == status:
                 return
         if sent != status:
             self._notify_server(link, status)

@@ -145,6 +145,7 @@ class _Site:
             is_disk_blocked=disk_seconds > min(_BLOCKED_DISK_SECONDS, deadline_seconds / 2),
             slow_runs=self._workers.list_slow_runs(deadline_seconds),
             declined_runs={name: runs for name, link in links.items() if (runs := link.server_status.declined_runs)},
+            slow_servers=tuple(name for name, link in links.items() if link.server_status.is_slow),
             configured_servers=tuple(server.name for server in config.servers),
             catch_up_reason=self._catch_up.describe_wait(),
             atlas_digest=self._atlases.digest,

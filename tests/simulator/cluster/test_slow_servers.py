@@ -1,0 +1,95 @@
+"""A slow or hung server costs little more than a dead one. All times are those of the virtual clock."""
+
+import asyncio
+import time
+
+import pytest
+
+from fedmatch.protocol import api
+from fedmatch.replication.ledger import Ledger
+from tests.simulator.cluster.consortium import SITES
+from tests.simulator.cluster.loop import CURRENT_PROCESS
+from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
+
+SERVERS = ("server-1", "server-2", "server-3")
+
+
+@pytest.fixture
+def slow_servers(monkeypatch):
+    """Each write to the ledger takes 1 s at the servers in this set."""
+    names, store_records = set(), Ledger.store_records
+
+    def store_slowly(ledger, *arguments):
+        if CURRENT_PROCESS.get().name in names:
+            time.sleep(1)
+        return store_records(ledger, *arguments)
+
+    monkeypatch.setattr(Ledger, "store_records", store_slowly)
+    return names
+
+
+def use_short_delays(scenario):
+    scenario.consortium.network.draw_delay = lambda *_: 0.01
+
+
+async def time_burst(scenario, nonce):
+    """Return the longest time from the submit to the success of nine runs, each from a new client."""
+    consortium = scenario.consortium
+
+    def execute_run(name):
+        client, plan = consortium.create_client(name), consortium.create_plan(name, SITES[1], seed=0)
+        start_time = time.monotonic()
+        client.submit_plan(plan)
+        assert client.wait_for_run(plan.run_id, timeout_seconds=60).state == "succeeded"
+        return time.monotonic() - start_time
+
+    names = [f"client-{nonce}-{index}" for index in range(9)]
+    return max(await asyncio.gather(*(consortium.start_researcher(name, execute_run, name) for name in names)))
+
+
+@pytest.mark.parametrize("server", SERVERS)
+def test_runs_avoid_a_server_with_slow_writes(slow_servers, server):
+    async def compare_bursts(scenario):
+        use_short_delays(scenario)
+        healthy_seconds = await time_burst(scenario, "healthy")
+        slow_servers.add(server)
+        assert await time_burst(scenario, "slow") < healthy_seconds + 1.25
+
+    simulate_scenario(compare_bursts)
+
+
+def test_runs_end_if_every_server_is_slow(slow_servers):
+    async def execute_burst(scenario):
+        slow_servers.update(SERVERS)
+        await time_burst(scenario, "slow")
+
+    simulate_scenario(execute_burst)
+
+
+@pytest.mark.parametrize("server", SERVERS)
+def test_new_client_does_not_wait_for_the_timeout_of_a_hung_server(server):
+    async def time_commands(scenario):
+        use_short_delays(scenario)
+        consortium, run_id = scenario.consortium, await scenario.submit_runs()
+        consortium.processes[server].suspend()
+        await asyncio.sleep(STEP_SECONDS)
+        plans = [consortium.create_plan(f"new-{index}", SITES[1], 2) for index in range(6)]
+        calls = [("get_status", run_id), ("get_record", run_id), ("list_runs",), *(("submit_plan", p) for p in plans)]
+        for call in calls:
+            start_time = time.monotonic()
+            await scenario.call_client(*call)
+            assert time.monotonic() < start_time + 1, call[0]
+        consortium.processes[server].resume()
+
+    simulate_scenario(time_commands)
+
+
+def test_client_waits_for_an_overdue_server_that_it_needs(slow_servers):
+    async def submit_without_a_site(scenario):
+        scenario.kill_nodes(SITES[1])
+        slow_servers.add("server-2")
+        plan = scenario.consortium.create_plan("new", SITES[1], 2)
+        assert isinstance(await scenario.call_client("submit_plan", plan, is_new=True), api.RunStatus)
+        assert all(scenario.consortium.read_record(server, plan.run_id) for server in SERVERS)
+
+    simulate_scenario(submit_without_a_site)
