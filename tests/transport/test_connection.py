@@ -2,6 +2,8 @@ import asyncio
 import random
 import socket
 from dataclasses import replace
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import web
@@ -10,7 +12,7 @@ from fedmatch.errors import UnavailableError
 from fedmatch.pki.identity import Identity
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.connection import ConnectionClosedError, RemoteError
-from fedmatch.transport.endpoints import accept, maintain_connection, start_listener
+from fedmatch.transport.endpoints import DialLimiter, accept, maintain_connection, start_listener
 from fedmatch.transport.framing import CHUNK_BYTES
 from tests.transport.consortium import OPTIONS, SERVER, Echo, echo_message, run_async, wait_until
 
@@ -163,3 +165,26 @@ async def test_request_of_a_peer_that_has_left_logs_no_error(consortium, caplog,
             await consortium.assert_serving()
     assert consortium.request_count
     assert not caplog.records
+
+
+@run_async
+async def test_dials_are_bounded_but_a_stalled_one_frees_its_slot(monkeypatch):
+    limiter, started, timers = DialLimiter(), [], []
+    loop = SimpleNamespace(call_later=lambda seconds, callback: timers.append(callback) or Mock())
+    monkeypatch.setattr("fedmatch.transport.endpoints.asyncio", SimpleNamespace(get_running_loop=lambda: loop))
+
+    async def dial_server():
+        async with limiter.acquire_slot():
+            started.append(handshake := asyncio.Event())
+            await handshake.wait()
+
+    dials = [asyncio.create_task(dial_server()) for _ in range(20)]
+    for action, expected_count in (bool, 8), (lambda: started[0].set(), 9), (lambda: timers[1](), 10):
+        action()
+        await asyncio.sleep(0.02)
+        assert len(started) == expected_count
+    started[1].set()  # Its slot is not freed twice.
+    await asyncio.sleep(0.02)
+    assert len(started) == 10
+    for dial in dials:
+        dial.cancel()

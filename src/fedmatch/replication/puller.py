@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Protocol
 
@@ -17,6 +18,9 @@ from fedmatch.transport.events import wait_for_event
 
 _LOGGER = logging.getLogger(__name__)
 _PULL_INTERVAL_SECONDS = 30.0
+_ACTIVE_INTERVAL_SECONDS = 10.0
+"""Replaces the interval of a link with an unfinished run, if there are more servers than copies."""
+_ANNOUNCEMENT_SECONDS = 0.01
 _RETRY_SECONDS = 1.0
 
 StoreRecords = Callable[[Sequence[RunRecord], tuple[str, Cursor]], Awaitable[object]]
@@ -24,6 +28,11 @@ StoreRecords = Callable[[Sequence[RunRecord], tuple[str, Cursor]], Awaitable[obj
 
 class CursorReader(Protocol):
     def read_cursor(self, peer: str) -> Cursor: ...
+
+
+def get_announcement_seconds(server_count: int, site_count: int) -> float:
+    """Return the interval between announcements of a catch-up at which no node serves over 100 pulls a second."""
+    return _ANNOUNCEMENT_SECONDS * max(server_count, site_count)
 
 
 class RecordPuller:
@@ -66,8 +75,17 @@ class RecordPuller:
             self.completed_number = self._started_number
             on_pulled(page)
             del page  # An idle link must not retain its records.
-            max_seconds = _PULL_INTERVAL_SECONDS * max(count_servers() / COPY_COUNT, 1)
-            await wait_for_event(self._is_requested, max_seconds * random.uniform(0.2, 1))
+            await self._wait_until_due(count_servers())
+
+    async def _wait_until_due(self, server_count: int) -> None:
+        """A link has an unfinished run if either end watches the other. The end that has missed the run does not."""
+        fraction, start_time = random.uniform(0.2, 1), time.monotonic()
+        max_seconds = fraction * _PULL_INTERVAL_SECONDS * max(server_count / COPY_COUNT, 1)
+        seconds = fraction * _ACTIVE_INTERVAL_SECONDS if server_count > COPY_COUNT else max_seconds
+        while not await wait_for_event(self._is_requested, seconds):
+            is_active = self._connection.is_needed() or self._connection.is_peer_watching
+            if is_active or time.monotonic() >= start_time + max_seconds:
+                return
 
     async def _pull_pages(self) -> Page:
         peer = self._connection.peer.name

@@ -89,5 +89,7 @@ class PullHistory:
     def select_partners(self, site: str, servers: Set[str], candidates: frozenset[str]) -> frozenset[str]:
         """Return the `candidates` for whose runs `site`, which has this history, is at level 2."""
         for server in servers - self._trusted_peers:
+            if not candidates:
+                break
             candidates &= frozenset[str]().union(*(sites for sites in self._peer_sets.get(server, ()) if site in sites))
         return candidates

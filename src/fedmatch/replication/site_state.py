@@ -91,7 +91,7 @@ class SiteCatchUp:
             return
         pulls = self._last_pulls = self._pulls
         pulls.history.add_pull(server, last_page)
-        candidates = self.known_sites.union(last_page.pulled_peers or ())
+        candidates = self.known_sites.union(last_page.pulled_peers or ()) - pulls.partners
         pulls.partners |= pulls.history.select_partners(self._site, pulls.placement.live_servers, candidates)
         if has_withdrawals:
             pulls.withdrawal_servers |= {server}

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec.structs import replace
+from prometheus_client import Gauge
 
 from fedmatch.errors import UnavailableError
 from fedmatch.pki.signatures import SignatureError
@@ -18,7 +19,7 @@ from fedmatch.protocol.records import RunRecord, merge_records
 from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.protocol.typed_records import TypedRecord
 from fedmatch.replication.ledger import LedgerError
-from fedmatch.replication.puller import RecordPuller
+from fedmatch.replication.puller import RecordPuller, get_announcement_seconds
 from fedmatch.replication.server_state import ServerCatchUp
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.replication.withdrawals import create_site_records, merge_withdrawals
@@ -29,8 +30,7 @@ from fedmatch.transport.config import NodeConfig
 from fedmatch.transport.connection import Connection
 
 _LOGGER = logging.getLogger(__name__)
-_ANNOUNCEMENT_DELAY_SECONDS = 0.01
-"""For each link. Every site pulls after an announcement of the catch-up, so sites that start together share one."""
+_ABSENT_SITES = Gauge("fedmatch_site_absence_seconds", "For how long each site has been unreachable.", ["site"])
 _ACTIVE_SITES_SECONDS = 0.5
 
 
@@ -84,6 +84,7 @@ class SiteRegistry:
         )
         self._declined_runs: dict[str, tuple[str, ...]] = {}
         self._active_sites, self._active_sites_time = set[str](), 0.0
+        self._measured_site_count: int | None = None
         runs.on_addition = self._announce_record
         runs.ledger.on_quarantine = partial(asyncio.get_running_loop().call_soon_threadsafe, self._restart_catch_up)
 
@@ -163,6 +164,15 @@ class SiteRegistry:
     def get_absence_seconds(self, site: str) -> float:
         return time.monotonic() - self._disconnect_times.get(site, self._start_time)
 
+    def _add_site_metrics(self) -> None:
+        if len(self.catch_up.seen_sites) != self._measured_site_count:
+            self._measured_site_count = len(self.catch_up.seen_sites)
+            for site in self.catch_up.known_sites - self.catch_up.retired_sites:
+                _ABSENT_SITES.labels(site).set_function(partial(self._measure_absence, site))
+
+    def _measure_absence(self, site: str) -> float:
+        return 0.0 if site in self.links else self.get_absence_seconds(site)
+
     def select_owner(self, record: RunRecord) -> str | None:
         """Return the server that should drive the run, or None if one of its sites is not connected to this one."""
         protein, rna = (self.get_status(site) for site in record.request.sites)
@@ -205,6 +215,7 @@ class SiteRegistry:
 
     def announce_status(self, is_ready: bool, is_ledger_available: bool, declined_records: Sequence[RunRecord]) -> None:
         self.catch_up.follow_placement()
+        self._add_site_metrics()
         status = messages.ServerStatus(
             is_ready,
             messages.NODE_VERSION,
@@ -272,7 +283,7 @@ class SiteRegistry:
         site, pulled_sites = link.connection.peer.name, self.catch_up.history.peers
         link.last_page = replace(page, records=()) if self.catch_up.add_pull(site, page) else None
         if self.catch_up.history.peers != pulled_sites and self._announcement is None:
-            delay_seconds = _ANNOUNCEMENT_DELAY_SECONDS * len(self.links)
+            delay_seconds = get_announcement_seconds(len(self._members.placement.servers), len(self.links))
             self._announcement = asyncio.get_running_loop().call_later(delay_seconds, self._announce_catch_up)
 
     def _announce_catch_up(self) -> None:

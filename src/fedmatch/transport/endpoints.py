@@ -7,7 +7,7 @@ import socket
 import ssl
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import asynccontextmanager, closing, suppress
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -40,6 +40,7 @@ _IDLE_SECONDS = 60.0
 _BODY_SECONDS, _MIN_BODY_BYTES_PER_SECOND = 30.0, 100_000
 _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 2.0
+_MAX_DIAL_COUNT, _MAX_DIAL_SLOT_SECONDS = 8, 1.0
 _WEBSOCKET_OPTIONS: dict[str, Any] = {"protocols": (SUBPROTOCOL,), "compress": False}
 _HANDSHAKE_HEADERS = {"Fedmatch-Revocations": "1"}
 """A node of release 0.4.0 sends its revocation lists only to a peer with this header."""
@@ -224,6 +225,24 @@ async def dial(
             await websocket.close()
 
 
+class DialLimiter:
+    """Bounds a node's concurrent handshakes, so that nodes which start together do not all time out and start again.
+
+    A dial counts for a limited time, because unreachable servers would otherwise delay the others.
+    """
+
+    def __init__(self) -> None:
+        self._slots = asyncio.Semaphore(_MAX_DIAL_COUNT)
+
+    @asynccontextmanager
+    async def acquire_slot(self) -> AsyncIterator[None]:
+        await self._slots.acquire()
+        with ExitStack() as slot:
+            slot.callback(self._slots.release)
+            slot.callback(asyncio.get_running_loop().call_later(_MAX_DIAL_SLOT_SECONDS, slot.close).cancel)
+            yield
+
+
 async def maintain_connection(
     directory: Path,
     servers: Sequence[ServerAddress],
@@ -231,16 +250,20 @@ async def maintain_connection(
     options: LinkOptions,
     on_connection: Callable[[Connection], Awaitable[None]],
     proxy: str | None = None,
+    limiter: DialLimiter | None = None,
 ) -> None:
     """Until cancelled: dial the first of `servers` that answers, await `on_connection`, and redial with backoff."""
-    loop = asyncio.get_running_loop()
+    loop, limiter = asyncio.get_running_loop(), limiter or DialLimiter()
     backoff_seconds = _MIN_BACKOFF_SECONDS
     logged_errors: dict[str, str] = {}
     while True:
         for server in servers:
             url = server.url.rstrip("/") + path
             try:
-                async with dial(directory, url, Identity(server.name, "server"), options, proxy) as connection:
+                async with AsyncExitStack() as stack:
+                    async with limiter.acquire_slot():
+                        link = dial(directory, url, Identity(server.name, "server"), options, proxy)
+                        connection = await stack.enter_async_context(link)
                     logger.info("connected to %s", connection.peer)
                     logged_errors.pop(server.name, None)
                     start_time = loop.time()

@@ -5,6 +5,7 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -14,14 +15,14 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.restrictions import Restriction, WithdrawalKey
-from fedmatch.replication.puller import RecordPuller
+from fedmatch.replication.puller import RecordPuller, get_announcement_seconds
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.governance.confirmation import read_withdrawal_keys
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.transport.connection import Connection, LinkOptions
-from fedmatch.transport.endpoints import maintain_connection
+from fedmatch.transport.endpoints import DialLimiter, maintain_connection
 from fedmatch.transport.gossip import exchange_membership, store_membership
 from fedmatch.transport.membership import MembershipStore
 
@@ -43,6 +44,9 @@ class _Progress(NamedTuple):
     known_sites: frozenset[str]
     partners: frozenset[str]
 
+    def omit_sets(self) -> "_Progress":
+        return self._replace(pulled_peers=frozenset(), known_sites=frozenset(), partners=frozenset())
+
 
 @dataclass
 class ServerLink:
@@ -54,6 +58,7 @@ class ServerLink:
     withdrawal_reply: tuple[int, bool] | None = None
     """The site's membership version at the last exchange of withdrawals, and the reply's `is_complete`."""
     announced_progress: _Progress | None = None
+    announcement_time: float = 0.0
     is_catalog_pending: bool = True
     is_catalog_outdated: bool = False
     sent_catalog: messages.Catalog | None = None
@@ -103,7 +108,15 @@ class ServerLinks:
 
     async def dial_continuously(self) -> None:
         dials: dict[str, asyncio.Task[None]] = {}
-        directory, proxy = self._layout.directory, self._layout.config.proxy
+        maintain_link = partial(
+            maintain_connection,
+            self._layout.directory,
+            path=messages.SITE_PATH,
+            options=_SERVER_LINK,
+            on_connection=self._serve_server,
+            proxy=self._layout.config.proxy,
+            limiter=DialLimiter(),
+        )
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_runs())
             while True:
@@ -112,11 +125,7 @@ class ServerLinks:
                 for name in dials.keys() - addresses.keys():
                     dials.pop(name).cancel()
                 for name in addresses.keys() - dials.keys():
-                    dials[name] = tasks.create_task(
-                        maintain_connection(
-                            directory, [addresses[name]], messages.SITE_PATH, _SERVER_LINK, self._serve_server, proxy
-                        )
-                    )
+                    dials[name] = tasks.create_task(maintain_link([addresses[name]]))
                 await self._is_membership_changed.wait()
                 self._offer_membership()
                 self._on_change()
@@ -196,9 +205,19 @@ class ServerLinks:
             version = self._members.membership.version
             if link.withdrawal_reply and (link.stored_withdrawals, link.withdrawal_reply[0]) != (withdrawals, version):
                 link.are_withdrawals_due.set()
-            if (progress := self._get_progress(link)) != link.announced_progress:
-                link.announced_progress = progress
-                self._notify_server(link, messages.RecordsChanged())
+            self._announce_progress(link)
+
+    def _announce_progress(self, link: ServerLink) -> None:
+        """Every pull of one of many servers extends the sets, and must not make all the others pull again."""
+        progress, announced, now = self._get_progress(link), link.announced_progress, time.monotonic()
+        if progress == announced:
+            return
+        if self._members.placement.is_partitioned and announced and announced.omit_sets() == progress.omit_sets():
+            node_counts = len(self._members.addresses), len(progress.known_sites)
+            if now < link.announcement_time + get_announcement_seconds(*node_counts):
+                return
+        link.announced_progress, link.announcement_time = progress, now
+        self._notify_server(link, messages.RecordsChanged())
 
     def _get_progress(self, link: ServerLink) -> _Progress:
         catch_up = self.catch_up
@@ -299,7 +318,7 @@ class ServerLinks:
 
     async def _read_page(self, link: ServerLink, cursor: messages.Cursor) -> messages.Page:
         host, progress = self._host, self._get_progress(link)
-        link.announced_progress = progress
+        link.announced_progress, link.announcement_time = progress, time.monotonic()
 
         def is_held(run_id: str) -> bool:
             return link.name in self._members.placement.get_holders(run_id)

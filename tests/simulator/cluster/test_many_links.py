@@ -1,0 +1,58 @@
+"""The links of a consortium with more servers than copies."""
+
+import asyncio
+from collections import Counter
+
+from prometheus_client import REGISTRY
+
+from fedmatch.protocol import messages
+from fedmatch.protocol.placement import Placement
+from fedmatch.site.daemon.links import ServerLinks
+from tests.simulator.cluster.consortium import SITES, simulate_consortium
+from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
+
+
+def test_holders_learn_of_a_run_and_its_outcome_within_seconds_if_the_announcements_are_lost(monkeypatch):
+    monkeypatch.setattr(ServerLinks, "announce_record", lambda *_: None)
+
+    async def submit_run(scenario):
+        consortium, run_id = scenario.consortium, await scenario.submit_queued_run()
+        holders = Placement(consortium.list_names("server")).get_holders(run_id)
+        await asyncio.sleep(10)
+        assert all(consortium.read_record(server, run_id) for server in holders)
+        for shard in consortium.list_names("shard"):
+            consortium.start_node(shard)
+        await asyncio.sleep(30)
+        assert all(consortium.read_record(server, run_id).is_settled for server in holders)
+
+    simulate_scenario(submit_run, server_count=48)
+
+
+def test_pulls_of_a_link_do_not_grow_with_the_number_of_servers_that_start_one_after_another():
+    async def count_pulls(consortium):
+        servers, counts = consortium.list_names("server"), Counter()
+        for server in servers:
+            consortium.kill_node(server)
+        consortium.network.on_message = lambda sender, message: counts.update([type(message)])
+        for server in servers:
+            await asyncio.sleep(0.05)
+            consortium.start_node(server)
+        await asyncio.sleep(STEP_SECONDS)
+        return counts[messages.Pull] / (len(servers) * len(SITES))
+
+    few, many = (simulate_consortium(count_pulls, 0, count) for count in (12, 48))
+    print(few, many)
+    assert many <= 1.25 * few
+
+
+def test_metrics_name_an_absent_site():
+    def get_absence_seconds(site):
+        return REGISTRY.get_sample_value("fedmatch_site_absence_seconds", {"site": site})
+
+    async def stop_site(scenario):
+        scenario.kill_nodes("rna-1")
+        await asyncio.sleep(STEP_SECONDS)
+        assert get_absence_seconds("rna-1") > STEP_SECONDS - 1
+        assert get_absence_seconds("rna-2") == 0
+
+    simulate_scenario(stop_site, server_count=1)
