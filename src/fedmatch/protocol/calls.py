@@ -21,6 +21,8 @@ class FinishRound(msgspec.Struct, frozen=True, tag=True):
 
     assignment: bytes
     is_final: bool
+    precedes_result: bool = False
+    """Whether a `ComputeResult` of the state will follow the commit. The model may start that meanwhile."""
 
 
 class ComputeResult(msgspec.Struct, frozen=True, tag=True):

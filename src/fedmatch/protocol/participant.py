@@ -5,7 +5,7 @@ Invariants:
 - A step is computed only from the checkpoint of its parent version and from partner arrays of the same round.
 - A site computes each round's version itself, from what it sent and received, and acknowledges it only after the
   checkpoint is durable.
-- The cell-level result is computed only from the checkpoint of the final commit.
+- Only the cell-level result of the final commit's checkpoint is stored.
 - Nothing here needs to survive a restart: a request that does not fit is rejected, and the server repeats the round.
 """
 
@@ -137,7 +137,10 @@ class Participant:
         ]
         transcripts = {self._side: own_digests, PARTNER_SIDES[self._side]: partner_digests}
         version = compute_version(position.round_index, current.start.parent_version, transcripts, message.report)
-        output = yield from self._compute_call(calls.FinishRound(message.assignment, message.report.is_final))
+        # In a replay, the site may still hold its result.
+        precedes_result = message.report.is_final and message.report.failure is None and not self.record.has_result
+        call = calls.FinishRound(message.assignment, message.report.is_final, precedes_result)
+        output = yield from self._compute_call(call)
         checkpoint = Checkpoint(position.round_index, version, message.report.is_final, output.state)
         yield instructions.WriteCheckpoint(position.run_id, checkpoint)
         if checkpoint.is_final:

@@ -179,3 +179,32 @@ def test_run_on_an_erased_dataset_moves_to_no_other_worker():
             assert not second.dataset_digests
 
     asyncio.run(execute_calls())
+
+
+@pytest.mark.parametrize("request_kind", ["same state", "other state", "erased"])
+def test_result_starts_with_the_final_state_and_serves_only_a_call_for_that_state(monkeypatch, request_kind):
+    execute_call, result_states = HashingModel.execute_call, []
+
+    def record_result(model, call):
+        if isinstance(call, ComputeResult):
+            result_states.append(call.state)
+        return execute_call(model, call)
+
+    async def execute_calls():
+        async with connect_workers(1) as (model, _), asyncio.timeout(60):
+            await model.compute_output(StartRound(0, None))
+            state = (await model.compute_output(FinishRound(b"a", True, precedes_result=True))).state
+            while not result_states:
+                await asyncio.sleep(0.01)
+            if request_kind == "erased":
+                await model._started_result[1]
+                model.is_erased = True
+                with pytest.raises(RejectionError, match="withdrawn"):
+                    await model.compute_output(ComputeResult(state))
+            else:
+                requested_state = state if request_kind == "same state" else b"other"
+                assert (await model.compute_output(ComputeResult(requested_state))).arrays == requested_state
+                assert result_states == list(dict.fromkeys([state, requested_state]))
+
+    monkeypatch.setattr(HashingModel, "execute_call", record_result)
+    asyncio.run(execute_calls())
