@@ -48,8 +48,9 @@ if TYPE_CHECKING:
 Where = str | tuple[str, Iterable[object]]
 _Replies = dict[str, api.StatusReply]
 _MAX_INTEGER = 2**63 - 1
-_LONG_POLL_SECONDS = 1.5
-_MIN_POLL_SECONDS = 0.05
+_LONG_POLL_SECONDS = 3.0
+"""Each reply costs an exchange with both sites. The runs of a hung server take as long to move to another one."""
+_MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.05, 1.5
 _RELAY_SECONDS = 60.0
 _RETRY_SECONDS = 0.2
 _WARNING_INTERVAL_SECONDS = 15.0
@@ -230,7 +231,7 @@ class Client:
                 interval_seconds = _MIN_POLL_SECONDS
             else:  # A server replies at once unless it drives the run.
                 time.sleep(max(min(start_time + interval_seconds, deadline) - time.monotonic(), 0.0))
-                interval_seconds = min(2 * interval_seconds, _LONG_POLL_SECONDS)
+                interval_seconds = min(2 * interval_seconds, _MAX_POLL_SECONDS)
 
     def cancel_run(self, run_id: str) -> api.RunStatus:
         """Stop the run's work. Unless the run has ended before, its state becomes `cancelled`.

@@ -1,9 +1,11 @@
 """Signatures that prove a message's author to nodes that have no connection to that author."""
 
+from functools import lru_cache
 from pathlib import Path
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from fedmatch.errors import FedmatchError, InputError
@@ -51,6 +53,17 @@ def verify_authority_signature(directory: Path, data: bytes, signature: bytes) -
         raise SignatureError("the message was not signed by this consortium's CA") from error
 
 
+@lru_cache(maxsize=1024)
+def _verify_certificate(data: bytes, ca_certificate: x509.Certificate) -> tuple[Ed25519PublicKey, PeerCertificate]:
+    """One researcher signs many runs. Revocation and expiry are not checked here."""
+    certificate = x509.load_der_x509_certificate(data)
+    if not is_issued_by(certificate, ca_certificate):
+        raise SignatureError("the signer's certificate was not issued by this consortium's CA")
+    expiry_timestamp = certificate.not_valid_after_utc.timestamp()
+    signer = PeerCertificate(get_identity(certificate), certificate.serial_number, expiry_timestamp)
+    return get_public_key(certificate), signer
+
+
 class SignatureVerifier:
     """Verifies signatures against the CA and the current revocation list in a node directory."""
 
@@ -73,13 +86,10 @@ class SignatureVerifier:
         """Return the certificate that signed `data`, which may be expired or revoked, or raise SignatureError."""
         self._credentials.refresh_files()
         try:
-            certificate = x509.load_der_x509_certificate(certificate_der)
-            if not is_issued_by(certificate, self._credentials.ca_certificate):
-                raise SignatureError("the signer's certificate was not issued by this consortium's CA")
-            identity = get_identity(certificate)
-            get_public_key(certificate).verify(signature, SIGNATURE_PREFIX + data)
+            key, signer = _verify_certificate(certificate_der, self._credentials.ca_certificate)
+            key.verify(signature, SIGNATURE_PREFIX + data)
         except (ValueError, x509.InvalidVersion, InputError) as error:
             raise SignatureError("the signer's certificate is malformed") from error
         except InvalidSignature as error:
-            raise SignatureError(f"the signature of {identity} does not match the message") from error
-        return PeerCertificate(identity, certificate.serial_number, certificate.not_valid_after_utc.timestamp())
+            raise SignatureError(f"the signature of {signer.identity} does not match the message") from error
+        return signer
