@@ -15,10 +15,6 @@ SIZES = [0, 1, 1000, CHUNK_BYTES - 1, CHUNK_BYTES, CHUNK_BYTES + 1, 2 * CHUNK_BY
 DATA = bytes(range(251)) * 4000
 
 
-def pop_frame(queue):
-    return b"".join(queue.pop_frame())
-
-
 @settings(derandomize=True, deadline=None, database=None)
 @given(st.lists(st.tuples(st.sampled_from(SIZES), st.integers(0, 3)), max_size=20))
 def test_every_payload_arrives_once_and_in_order_within_its_size_class(steps):
@@ -27,9 +23,9 @@ def test_every_payload_arrives_once_and_in_order_within_its_size_class(steps):
     for call_id, (size, pop_count) in enumerate(steps):
         sent.append(Envelope(FrameKind.CALL, call_id, DATA[call_id : call_id + size]))
         queue.push_envelope(sent[-1])
-        frames += [pop_frame(queue) for _ in range(pop_count) if queue.byte_count]
+        frames += [queue.pop_frame() for _ in range(pop_count) if queue.byte_count]
     while queue.byte_count:
-        frames.append(pop_frame(queue))
+        frames.append(queue.pop_frame())
     assert all(len(frame) <= MAX_FRAME_BYTES for frame in frames)
     received = [(kind, call_id, bytes(data)) for kind, call_id, data in filter(None, map(assembler.add_frame, frames))]
 
@@ -44,18 +40,18 @@ def test_small_payloads_do_not_starve_a_large_one():
     queue.push_envelope(Envelope(FrameKind.CALL, 1, DATA))
     for _ in range(100):
         queue.push_envelope(Envelope(FrameKind.NOTIFICATION, 0, DATA[:CHUNK_BYTES]))
-    envelopes = [assembler.add_frame(pop_frame(queue)) for _ in range(8)]
+    envelopes = [assembler.add_frame(queue.pop_frame()) for _ in range(8)]
     assert envelopes[-1] == (FrameKind.CALL, 1, DATA)
 
 
 def test_lower_rank_leaves_first_except_for_a_started_payload_and_tiny_ones():
     queue, assembler = FrameQueue(), FrameAssembler(len(DATA))
     queue.push_envelope(Envelope(FrameKind.REPLY, 9 << RANK_SHIFT, DATA))
-    frames = [pop_frame(queue)]
+    frames = [queue.pop_frame()]
     for rank, size in (2, len(DATA)), (1, len(DATA)), (4, 50_000), (3, 50_000), (6, 100), (5, 100):
         queue.push_envelope(Envelope(FrameKind.REPLY, rank << RANK_SHIFT, DATA[:size]))
     while queue.byte_count:
-        frames.append(pop_frame(queue))
+        frames.append(queue.pop_frame())
     envelopes = list(filter(None, map(assembler.add_frame, frames)))
     assert [envelope.call_id >> RANK_SHIFT for envelope in envelopes] == [6, 5, 3, 4, 9, 1, 2]
 
@@ -63,4 +59,4 @@ def test_lower_rank_leaves_first_except_for_a_started_payload_and_tiny_ones():
 def test_version_1_frame_layout():
     queue = FrameQueue()
     queue.push_envelope(Envelope(FrameKind.REPLY, 258, b"\xc0"))
-    assert pop_frame(queue) == bytes.fromhex("03 0201000000000000 01000000 c0")
+    assert queue.pop_frame() == bytes.fromhex("03 0201000000000000 01000000 c0")

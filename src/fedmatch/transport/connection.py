@@ -9,11 +9,13 @@ from dataclasses import dataclass
 from typing import Annotated, Any
 
 import msgspec
+from aiohttp import ClientWebSocketResponse, WebSocketError, WSMsgType, web
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.credentials import Credentials
 from fedmatch.pki.tls import get_peer_certificate
 from fedmatch.transport.framing import (
+    CHUNK_BYTES,
     MAX_RANK,
     RANK_SHIFT,
     Envelope,
@@ -22,7 +24,6 @@ from fedmatch.transport.framing import (
     FrameQueue,
     ProtocolError,
 )
-from fedmatch.transport.websocket import FrameStream, encode_header
 
 logger = logging.getLogger(__name__)
 
@@ -30,9 +31,7 @@ Handler = Callable[["Connection", Any], Awaitable[Any]]
 
 _CREDENTIALS_REFRESH_SECONDS = 1.0
 _TIMER_RESOLUTION_SECONDS = 0.01
-_MIN_WRITE_BYTES = 64 << 10
-_MIN_UNCOPIED_BYTES = 16 << 10
-"""For a smaller chunk, a copy behind its header is cheaper than a TLS record of its own."""
+_MAX_UNYIELDED_BYTES = 4 * CHUNK_BYTES
 _IDLE_HEARTBEAT_SECONDS = 15.0
 _IDLE_TIMEOUT_SECONDS = 24.0
 _IDLE_FLAG, _PROBE_FLAG = 1, 2
@@ -80,11 +79,12 @@ class Connection:
 
     def __init__(
         self,
-        stream: FrameStream,
+        websocket: web.WebSocketResponse | ClientWebSocketResponse,
+        transport: asyncio.Transport,
         credentials: Credentials,
         options: LinkOptions,
     ) -> None:
-        self._peer_certificate = get_peer_certificate(stream.transport.get_extra_info("ssl_object"))
+        self._peer_certificate = get_peer_certificate(transport.get_extra_info("ssl_object"))
         self.peer, self.peer_serial_number = self._peer_certificate.identity, self._peer_certificate.serial_number
         self.close_reason: str | None = None
         self.is_needed: Callable[[], bool] = lambda: True
@@ -93,8 +93,8 @@ class Connection:
         """Returns what `call` sends for its argument, or raises."""
         self.is_peer_watching = True
         """Whether the peer asks for frequent heartbeats."""
-        self._stream = stream
-        stream.on_writable, stream.on_loss = self._schedule_write, self._handle_loss
+        self._websocket = websocket
+        self._transport = transport
         self._credentials = credentials
         self._options = options
         self._message_decoder = _get_decoder(options.message_type)
@@ -104,14 +104,15 @@ class Connection:
         self._pending_calls: dict[int, asyncio.Future[Any]] = {}
         self._handler_count = 0
         self._handler_bytes = 0
-        self._assembler = FrameAssembler(options.max_message_bytes)
+        self._handler_finished = asyncio.Event()
         self._frame_queue = FrameQueue()
-        self._is_paused, self._is_write_scheduled = True, False
+        self._frame_queued = asyncio.Event()
         self._closed = asyncio.Event()
         self._send_time = self._receive_time = time.monotonic()
         self._watch_time: float | None = self._send_time
         """Since when this end has asked for frequent heartbeats."""
         self._is_probing = False
+        self._tasks = [self._loop.create_task(self._write_frames())]
         self._schedule_check(self._send_time)
         self._sent_revocation_lists: tuple[bytes, ...] = ()
         self._send_revocations()
@@ -156,10 +157,9 @@ class Connection:
 
         Cancellation closes the connection. Closing does not cancel running handlers.
         """
+        if not self.is_closed:
+            self._tasks.append(self._loop.create_task(self._read_frames(handle)))
         try:
-            if not self.is_closed:
-                self._stream.on_data = functools.partial(self._read_frames, handle)
-                self._stream.on_data()
             await self._closed.wait()
         finally:
             self.close()
@@ -171,8 +171,10 @@ class Connection:
         self.close_reason = reason
         logger.log(log_level, "the connection to %s closed: %s", self.peer, reason)
         self._check_timer.cancel()
-        self._stream.abort()
-        self._frame_queue, self._assembler = FrameQueue(), FrameAssembler(0)
+        self._transport.abort()
+        self._frame_queue = FrameQueue()
+        for task in self._tasks:
+            task.cancel()
         for reply in self._pending_calls.values():
             if not reply.done():
                 reply.set_exception(self._create_closed_error())
@@ -186,7 +188,7 @@ class Connection:
             self.close(f"unsent messages exceed max_buffered_bytes={self._options.max_buffered_bytes}", logging.WARNING)
         if not self.is_closed:
             self._frame_queue.push_envelope(envelope)
-            self._schedule_write()
+            self._frame_queued.set()
 
     def _send_heartbeat(self, flags: int = 0) -> None:
         self._send_envelope(Envelope(FrameKind.HEARTBEAT, _IDLE_FLAG if self._watch_time is None else flags, b""))
@@ -202,43 +204,42 @@ class Connection:
         except InputError as error:
             raise ProtocolError(str(error)) from None
 
-    def _schedule_write(self) -> None:
-        """The messages of one iteration of the event loop share a system call, and leave in the queue's order."""
-        if not self._is_write_scheduled and self._stream.is_writable and self._frame_queue.byte_count:
-            self._is_write_scheduled = True
-            self._loop.call_soon(self._write_frames)
-
-    def _write_frames(self) -> None:
-        """Write about a chunk, so that a fast peer cannot starve the other connections."""
-        self._is_write_scheduled, parts, byte_count = False, list[bytes | memoryview](), 0
-        while self._frame_queue.byte_count and byte_count < _MIN_WRITE_BYTES:
-            header, chunk = self._frame_queue.pop_frame()
-            header = encode_header(len(header) + len(chunk)) + header
-            parts += [header + chunk] if len(chunk) < _MIN_UNCOPIED_BYTES else [header, chunk]
-            byte_count += len(header) + len(chunk)
-        if self._stream.transport.is_closing():
-            self._handle_loss()
-        else:
-            self._send_time = time.monotonic()
-            self._stream.transport.writelines(parts)
-            self._schedule_write()
-
-    def _handle_loss(self) -> None:
-        self.close("the link was lost", logging.INFO)
-
-    def _read_frames(self, handle: Handler) -> None:
-        """Reading pauses at the limit of handlers. If none finishes, the timeout prevents a deadlock."""
-        stream = self._stream
+    async def _write_frames(self) -> None:
+        unyielded_bytes = 0
         try:
-            while not (self.is_closed or self._is_saturated()) and (frame := stream.parser.pop_payload()) is not None:
+            while True:
+                await self._frame_queued.wait()
+                self._frame_queued.clear()
+                while self._frame_queue.byte_count:
+                    frame = self._frame_queue.pop_frame()
+                    self._send_time = time.monotonic()
+                    await self._websocket.send_bytes(frame)
+                    # send_bytes suspends only when the socket is full, so a fast peer would starve other tasks.
+                    unyielded_bytes += len(frame)
+                    if unyielded_bytes >= _MAX_UNYIELDED_BYTES:
+                        unyielded_bytes = 0
+                        await asyncio.sleep(0)
+        except (OSError, RuntimeError):  # uvloop raises RuntimeError for a write to a closed transport.
+            self.close("the link was lost", logging.INFO)
+
+    async def _read_frames(self, handle: Handler) -> None:
+        assembler = FrameAssembler(self._options.max_message_bytes)
+        try:
+            while (frame := await self._websocket.receive()).type is WSMsgType.BINARY:
                 self._receive_time, self._is_probing = time.monotonic(), False
-                if envelope := self._assembler.add_frame(frame):
+                if envelope := assembler.add_frame(frame.data):
                     self._dispatch_envelope(envelope, handle)
+                # Backpressure. If no handler finishes, the timeout closes the connection, so it cannot deadlock.
+                while self._is_saturated():
+                    self._handler_finished.clear()
+                    await self._handler_finished.wait()
+                del frame, envelope  # An idle connection must not retain its last message.
+            if frame.type in (WSMsgType.TEXT, WSMsgType.PING, WSMsgType.PONG) or isinstance(frame.data, WebSocketError):
+                raise ProtocolError("a WebSocket frame is oversized, malformed or not binary")
         except ProtocolError as error:
             self.close(str(error), logging.WARNING)
-        if not self.is_closed and self._is_paused != self._is_saturated():
-            self._is_paused = not self._is_paused
-            (stream.transport.pause_reading if self._is_paused else stream.transport.resume_reading)()
+        finally:
+            self.close("the link was lost", logging.INFO)
 
     def _is_saturated(self) -> bool:
         options = self._options
@@ -289,8 +290,7 @@ class Connection:
         finally:
             self._handler_count -= 1
             self._handler_bytes -= byte_count
-            if self._is_paused:
-                self._stream.on_data()
+            self._handler_finished.set()
 
     def _get_timeout_time(self) -> float:
         if self._watch_time is None:

@@ -22,11 +22,10 @@ from fedmatch.pki.identity import Identity, Role
 from fedmatch.pki.tls import PeerCertificate, get_peer_certificate, verify_peer
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.connection import Connection, LinkOptions
-from fedmatch.transport.framing import SUBPROTOCOL
+from fedmatch.transport.framing import MAX_FRAME_BYTES, SUBPROTOCOL
 from fedmatch.transport.https import DNS_TIMEOUT_SECONDS, create_dial_error
 from fedmatch.transport.proxy import select_proxy
 from fedmatch.transport.resolver import HostResolver, resolve_host
-from fedmatch.transport.websocket import FrameStream
 
 logger = logging.getLogger(__name__)
 
@@ -41,7 +40,14 @@ _BODY_SECONDS, _MIN_BODY_BYTES_PER_SECOND = 30.0, 100_000
 _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 2.0
 _MAX_DIAL_COUNT, _MAX_DIAL_SLOT_SECONDS = 8, 1.0
-_WEBSOCKET_OPTIONS: dict[str, Any] = {"protocols": (SUBPROTOCOL,), "compress": False}
+# aiohttp refuses a message whose size equals max_msg_size. Without autoclose and autoping the reader never writes.
+_WEBSOCKET_OPTIONS: dict[str, Any] = {
+    "protocols": (SUBPROTOCOL,),
+    "max_msg_size": MAX_FRAME_BYTES + 1,
+    "compress": False,
+    "autoclose": False,
+    "autoping": False,
+}
 _HANDSHAKE_HEADERS = {"Fedmatch-Revocations": "1"}
 """A node of release 0.4.0 sends its revocation lists only to a peer with this header."""
 _CREDENTIALS_KEY = web.AppKey("credentials", Credentials)
@@ -147,7 +153,7 @@ async def accept(request: web.Request, options: LinkOptions, *roles: Role) -> Ac
     if transport is None or transport.is_closing():
         raise web.HTTPBadRequest(text="the connection has closed")
     _limit_unsent_bytes(transport)
-    connection = AcceptedConnection(FrameStream(transport), request.config_dict[_CREDENTIALS_KEY], options)
+    connection = AcceptedConnection(response, transport, request.config_dict[_CREDENTIALS_KEY], options)
     connection.response = response
     request.config_dict[_CONNECTIONS_KEY].add(connection)
     return connection
@@ -160,9 +166,9 @@ def _limit_unsent_bytes(transport: asyncio.Transport) -> None:
 
 
 class _VerifyingConnector(aiohttp.TCPConnector):
-    """Verifies the peer's identity between the TLS handshake and the HTTP request, and takes over the transport."""
+    """Verifies the peer's identity between the TLS handshake and the HTTP request, and retains the transport."""
 
-    stream: FrameStream
+    transport: asyncio.Transport
 
     def __init__(self, credentials: Credentials, expected: Identity, resolver: HostResolver) -> None:
         super().__init__(ssl=credentials.client_context, resolver=resolver)
@@ -171,11 +177,11 @@ class _VerifyingConnector(aiohttp.TCPConnector):
     async def connect(self, *args: Any, **kwargs: Any) -> aiohttp.connector.Connection:
         connection = await super().connect(*args, **kwargs)
         try:
-            if (transport := connection.transport) is None or transport.is_closing():
+            if connection.transport is None or connection.transport.is_closing():
                 raise ConnectionResetError("Connection reset by peer")
-            verify_peer(transport.get_extra_info("ssl_object"), self._expected, self._credentials.find_rejection)
-            _limit_unsent_bytes(transport)
-            self.stream = FrameStream(transport, awaits_response=True)
+            self.transport = connection.transport
+            verify_peer(self.transport.get_extra_info("ssl_object"), self._expected, self._credentials.find_rejection)
+            _limit_unsent_bytes(self.transport)
         except Exception:
             connection.close()
             raise
@@ -214,14 +220,14 @@ async def dial(
         try:
             if websocket.protocol != SUBPROTOCOL:
                 raise UnavailableError(f"{expected} does not support the WebSocket subprotocol {SUBPROTOCOL}")
-            if connector.stream.transport.is_closing():
+            if connector.transport.is_closing():
                 raise create_dial_error(expected, url, ConnectionResetError("Connection reset by peer"))
-            connection = Connection(connector.stream, credentials, options)
+            connection = Connection(websocket, connector.transport, credentials, options)
             with closing(connection):
                 yield connection
         finally:
             # After the abort, close() releases aiohttp's resources without a closing handshake.
-            connector.stream.abort()
+            connector.transport.abort()
             await websocket.close()
 
 

@@ -67,8 +67,8 @@ class FrameQueue:
         heapq.heappush(heap, (rank, next(self._sequence), envelope))
         self.byte_count += HEADER.size + payload_bytes
 
-    def pop_frame(self) -> tuple[bytes, bytes | memoryview]:
-        """Remove the next frame and return its header and its chunk; `byte_count` must be positive."""
+    def pop_frame(self) -> bytes:
+        """Remove and return the next frame; `byte_count` must be positive."""
         if self._small_envelopes and (self._small_credit_bytes > 0 or not self._large_envelopes):
             kind, call_id, payload = heapq.heappop(self._small_envelopes)[-1]
             chunk = payload
@@ -86,7 +86,7 @@ class FrameQueue:
                 self._large_offset = 0
                 self.byte_count -= HEADER.size
         self.byte_count -= len(chunk)
-        return HEADER.pack(kind, call_id, len(payload)), chunk
+        return HEADER.pack(kind, call_id, len(payload)) + chunk
 
 
 class FrameAssembler:
@@ -97,7 +97,7 @@ class FrameAssembler:
         self._header: tuple[int, ...] = ()
         self._chunks: list[memoryview] = []
 
-    def add_frame(self, frame: bytes | memoryview) -> Envelope | None:
+    def add_frame(self, frame: bytes) -> Envelope | None:
         """Return the payload that `frame` completes, if any; raise ProtocolError if `frame` is invalid."""
         if len(frame) < HEADER.size:
             raise ProtocolError(f"a frame of {len(frame)} bytes is shorter than its header")
