@@ -1,6 +1,7 @@
 """Named arrays and their canonical encoding, shared by messages and checkpoints."""
 
 import mmap
+from functools import cache
 from typing import Any, Literal
 
 import msgspec
@@ -21,17 +22,28 @@ def encode_arrays(arrays: Arrays) -> bytes:
     )
 
 
-def decode_arrays(data: bytes) -> Arrays:
-    """Decode the output of `encode_arrays` into aligned, writable, C-ordered arrays."""
+def view_arrays(data: bytes) -> Arrays:
+    """Return read-only and possibly unaligned views of the arrays in the output of `encode_arrays`."""
     return {
-        name: np.frombuffer(buffer, data_type).reshape(shape).copy()
+        name: np.frombuffer(buffer, data_type).reshape(shape)
         for name, (data_type, shape, buffer) in _DECODER.decode(data).items()
     }
 
 
+def decode_arrays(data: bytes) -> Arrays:
+    """Decode the output of `encode_arrays` into aligned, writable, C-ordered arrays."""
+    return {name: array.copy() for name, array in view_arrays(data).items()}
+
+
+@cache
+def _get_type_name(data_type: np.dtype[Any]) -> str:
+    """numpy takes 10 microseconds for it."""
+    return str(data_type)
+
+
 def describe_arrays(arrays: Arrays) -> dict[str, str]:
     """Return the data type and shape of each array, as in `int32[3, 4]`."""
-    return {name: f"{array.dtype}{list(array.shape)}" for name, array in arrays.items()}
+    return {name: f"{_get_type_name(array.dtype)}{list(array.shape)}" for name, array in arrays.items()}
 
 
 def list_ranges(count: int, length: int) -> list[slice]:

@@ -29,6 +29,9 @@ class InlineLoop(asyncio.AbstractEventLoop):
     def create_future(self):
         return asyncio.Future(loop=self)
 
+    def create_task(self, coroutine):
+        return asyncio.Task(coroutine, loop=self)
+
     def call_soon(self, function, *arguments, context=None):
         self._calls.append(call := _Call(function, arguments))
         return call
@@ -42,7 +45,7 @@ class InlineLoop(asyncio.AbstractEventLoop):
 
     def start_task(self, coroutine):
         """Return the task once it has ended, or waits for the function of a thread that has called this method."""
-        self._tasks.append(task := asyncio.Task(coroutine, loop=self))
+        self._tasks.append(task := self.create_task(coroutine))
         while self._calls or self._jobs:
             if self._calls:
                 if (call := self._calls.popleft()).function:

@@ -42,7 +42,7 @@ class Machine:
     def serve_requests(self):
         async def start_requests():
             log = WriteAheadLog(self.segments, self.committed.extend)
-            tasks = [asyncio.Task(self.commit_entries(log, index)) for index in range(REQUEST_COUNT)]
+            tasks = [asyncio.create_task(self.commit_entries(log, index)) for index in range(REQUEST_COUNT)]
             for task in tasks:
                 await task
 

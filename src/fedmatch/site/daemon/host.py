@@ -32,9 +32,10 @@ from fedmatch.site.daemon.replays import ReplayQueue
 from fedmatch.site.daemon.run_checks import RunChecks, RunInputs
 from fedmatch.site.daemon.selection import SelectionResolver
 from fedmatch.site.governance.egress import get_step_output
-from fedmatch.site.state.site_state import SiteState, Transaction
+from fedmatch.site.state.site_state import SiteState, Transaction, await_all
 from fedmatch.site.storage.log_segments import AdmissionEntry, CheckpointEntry
 from fedmatch.site.storage.replays import find_replay_obstacle
+from fedmatch.site.storage.runs import create_result
 
 _LOGGER = logging.getLogger(__name__)
 
@@ -236,7 +237,8 @@ class SiteHost:
         if await state.call_disk(self.storage.read_result, run_id, checkpoint.version) is None:
             model = await self._get_model(context, transaction, record)
             output = await model.compute_output(ComputeResult(checkpoint.state))
-            await state.call_disk(self.storage.write_result, run_id, checkpoint.version, output.arrays)
+            content = create_result(checkpoint.version, output.arrays)
+            await await_all(state.write_file(self.storage.result_store, run_id, content), transaction.commit())
         else:  # An earlier attempt may have written only the first copy.
             await state.call_disk(self.storage.result_store.repair_file, run_id)
         if record.has_result:  # A replay also restores whichever copy of the final checkpoint was lost.

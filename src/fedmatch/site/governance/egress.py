@@ -6,7 +6,7 @@ from typing import Any, Protocol, assert_never
 import msgspec
 from prometheus_client import Counter
 
-from fedmatch.arrays import decode_arrays, describe_arrays
+from fedmatch.arrays import describe_arrays, view_arrays
 from fedmatch.errors import InputError, PolicyError
 from fedmatch.method.schema import check_message
 from fedmatch.pki.encryption import encrypt_message
@@ -109,7 +109,7 @@ class Egress:
         self._append_entry(
             request.kind,
             plaintext,
-            describe_arrays(decode_arrays(content.arrays)),
+            describe_arrays(view_arrays(content.arrays)),
             server,
             record.request.get_partner(self._site),
             run_id=record.run_id,
@@ -158,7 +158,7 @@ class Egress:
             kind, recipient = "populations", researcher
             names = (*release.request.features, *filter(None, [dataset.label_column]), *content.label_names)
         origin = {"atlas": dataset.atlas_name, "dataset": dataset.name}
-        arrays = describe_arrays(decode_arrays(content.arrays))
+        arrays = describe_arrays(view_arrays(content.arrays))
         data = msgspec.msgpack.encode(content)
         self._append_entry(kind, data, origin | arrays, server, recipient, researcher=researcher, names=names)
 
@@ -183,7 +183,7 @@ class Egress:
         if record is None or record.run_id != output.position.run_id:
             raise ValueError(f"arrays of run {output.position.run_id} need that run's record")
         metacell_count = metacell_count or self.authorize_arrays(record)
-        arrays = decode_arrays(output.arrays)
+        arrays = view_arrays(output.arrays)
         try:
             check_message(
                 arrays,
@@ -206,11 +206,13 @@ class Egress:
                 researcher=record.request.researcher,
                 round_index=output.position.round_index,
                 step_index=output.position.step_index,
+                digest=output.digest,
             )
 
     def _append_entry(
-        self, kind: str, data: bytes, content: dict[str, str], server: str, recipient: str, **run_fields: Any
+        self, kind: str, data: bytes, content: dict[str, str], server: str, recipient: str, **fields: Any
     ) -> None:
+        fields["digest"] = fields.get("digest") or compute_digest(data)
         self._audit_log.append_entry(
             AuditEntry(
                 kind=kind,
@@ -218,8 +220,7 @@ class Egress:
                 recipient=recipient,
                 content=content,
                 byte_count=len(data),
-                digest=compute_digest(data),
-                **run_fields,
+                **fields,
             )
         )
         _SENT_BYTES.labels(kind).inc(len(data))

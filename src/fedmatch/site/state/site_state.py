@@ -11,7 +11,7 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any, TypeVar
 
 from fedmatch.errors import FedmatchError
@@ -20,6 +20,7 @@ from fedmatch.protocol.messages import Cursor
 from fedmatch.protocol.records import OutcomeStage, RunRecord, merge_records
 from fedmatch.site.state.log import Segment, WriteAheadLog
 from fedmatch.site.state.records import RecordView
+from fedmatch.site.storage.content import write_copies
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.log_segments import (
     AdmissionEntry,
@@ -30,6 +31,7 @@ from fedmatch.site.storage.log_segments import (
     RecordEntry,
     merge_entries,
 )
+from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.records import SiteLedger, needs_mirror
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.segments import create_audit_store, write_logged_lines
@@ -47,6 +49,13 @@ _MAX_THREAD_COUNT = 32
 """Threads start on demand. Only a filter's worker or a blocked disk keeps more than two or three busy."""
 _Result = TypeVar("_Result")
 _ChangeHandler = Callable[[RunRecord | None, RunRecord], Awaitable[None]]
+
+
+async def await_all(*awaitables: Awaitable[object]) -> None:
+    """Unlike `asyncio.gather`, raise an exception only once none of them is running."""
+    for result in await asyncio.gather(*awaitables, return_exceptions=True):
+        if isinstance(result, BaseException):
+            raise result
 
 
 class SiteState:
@@ -109,6 +118,17 @@ class SiteState:
         """Like `call_in_thread`, for a function that waits for nothing but the disk."""
         with self.disk_timer.track_operation():
             return await self.call_in_thread(function, *arguments)
+
+    async def write_file(self, store: MirroredStore[_Result], name: str, content: _Result) -> None:
+        """Write the copies concurrently. After a crash any of them can be the newer one, so `name` should be new."""
+
+        def prepare_write() -> tuple[bytes, ...]:
+            stack.enter_context(store.exclude_repairs())
+            return store.encode_copy(content)
+
+        with ExitStack() as stack:
+            parts = await self.call_disk(prepare_write)
+            await await_all(*(self.call_disk(write_copies, [path], parts) for path in store.get_paths(name)))
 
     def is_admitted(self, run_id: str) -> bool:
         """It blocks."""

@@ -35,6 +35,11 @@ class _Selection(msgspec.Struct, frozen=True):
     arrays: bytes
 
 
+def create_result(version: str, encoded_arrays: bytes) -> _Result:
+    """Return the content of a result's file. `encoded_arrays` is the output of `encode_result`."""
+    return _Result(version, encoded_arrays, is_self_contained=True)
+
+
 def _select_redacted_copy(first: _Result, last: _Result) -> _Result:
     """Return the `last` copy, unless it has missed a redaction of the `first`, as a mirror that was absent has."""
     if first.version != last.version or first == last:
@@ -132,8 +137,7 @@ class RunStorage:
         return tuple(version for version in sorted(versions) if self.read_checkpoint(run_id, version))
 
     def write_result(self, run_id: str, version: str, encoded_arrays: bytes) -> None:
-        """Store the output of `encode_result`."""
-        self.result_store.write_file(run_id, _Result(version, encoded_arrays, is_self_contained=True))
+        self.result_store.write_file(run_id, create_result(version, encoded_arrays))
 
     def _read_copy(self, path: Path) -> _Result | None:
         """Return a copy of a result in the current format."""
@@ -143,7 +147,7 @@ class RunStorage:
         if (checkpoint := self.read_checkpoint(path.name, result.version)) is None:
             return None
         arrays = merge_final_state(decode_arrays(result.arrays), decode_arrays(checkpoint.state))
-        return _Result(result.version, encode_result(arrays), is_self_contained=True)
+        return create_result(result.version, encode_result(arrays))
 
     def _convert_copy(self, source: Path, target: Path) -> None:
         if (result := self._read_copy(source)) is not None:
