@@ -4,9 +4,10 @@ from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from fedmatch.api import annotate, match
+    from fedmatch.atlas.fold_changes import compute_fold_changes
     from fedmatch.client import Client
 
-__all__ = ["Client", "annotate", "match"]
+__all__ = ["Client", "annotate", "compute_fold_changes", "match"]
 
 
 def __getattr__(name: str) -> Any:
@@ -15,6 +16,10 @@ def __getattr__(name: str) -> Any:
         from fedmatch.client import Client
 
         return Client
+    if name == "compute_fold_changes":
+        from fedmatch.atlas.fold_changes import compute_fold_changes
+
+        return compute_fold_changes
     if name in ("annotate", "match"):
         from fedmatch import api
 

@@ -40,6 +40,7 @@ from fedmatch.transport.servers import encode_request
 
 if TYPE_CHECKING:
     import anndata
+    import pandas
 
     from fedmatch.atlas.client import AtlasClient
     from fedmatch.links.resolve import ResolvedLinks
@@ -431,19 +432,40 @@ class Client:
         return self._atlases.wait_for_atlas(name, timeout_seconds, on_progress)
 
     def load_atlas_map(
-        self, name: str, *, genes: Iterable[str] = (), markers: Iterable[str] = (), skip: Iterable[str] = ()
+        self,
+        name: str,
+        *,
+        genes: Iterable[str] = (),
+        markers: Iterable[str] = (),
+        skip: Iterable[str] = (),
+        metacells: bool = False,
     ) -> "anndata.AnnData":
         """Return every site's populations in the axes of a succeeded atlas, with their labels and mean features.
 
         Raises `PolicyError` if a site refuses. `skip` leaves out each "SITE" or "SITE/DATASET". Features that a dataset
-        lacks are NaN, and cause a warning.
+        lacks are NaN, and cause a warning. "*" as `genes` or `markers` requests all that each policy allows. With
+        `metacells`, each dataset whose policy allows it has a row for each meta-cell.
         """
         data = self._atlases.load_map(
-            name, {"protein": _list_names(markers), "rna": _list_names(genes)}, _list_names(skip)
+            name, {"protein": _list_names(markers), "rna": _list_names(genes)}, _list_names(skip), bool(metacells)
         )
         if warning := data.uns["atlas_map"].get("warning"):
             warnings.warn(warning, stacklevel=2)
         return data
+
+    def load_atlas_fold_changes(
+        self,
+        name: str,
+        *,
+        genes: Iterable[str] = (),
+        markers: Iterable[str] = (),
+        reference: str | None = None,
+        skip: Iterable[str] = (),
+    ) -> "pandas.DataFrame":
+        """Return `fedmatch.compute_fold_changes` of the atlas's map: each label against `reference`, or all others."""
+        from fedmatch.atlas.fold_changes import compute_fold_changes
+
+        return compute_fold_changes(self.load_atlas_map(name, genes=genes, markers=markers, skip=skip), reference)
 
     def load_atlas_report(self, name: str, *, skip: Iterable[str] = ()) -> "AtlasReport":
         """Return the map of a succeeded atlas, and its tables as DataFrames. `write_html` writes them as one page."""

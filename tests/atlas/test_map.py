@@ -97,6 +97,49 @@ def test_researcher_gets_a_labelled_map_in_the_axes_of_the_cells(cluster, client
     )
 
 
+def test_metacells_average_to_the_populations_and_need_their_own_key(cluster, client, tmp_path):
+    arguments = "atlas", "export", "immune", "--cluster", cluster.directory, "--output", tmp_path / "map.h5ad"
+    with change_policy(cluster, "rna-2", atlas_metacells=False):
+        result = run_command(*arguments, "--metacells", "--genes", GENE, "--markers", MARKER)
+    assert "rna-2/synthetic has sent populations" in result.stderr and " meta-cells and " in result.stdout
+    assert list_entries(cluster, "rna-1", "metacells") and not list_entries(cluster, "rna-2", "metacells")
+    data, expected = (
+        anndata.read_h5ad(tmp_path / "map.h5ad"),
+        client.load_atlas_map("immune", genes=GENE, markers=MARKER),
+    )
+    assert data.obs["is_metacell"].eq(data.obs["site"] != "rna-2").all() and data.n_obs > 2 * expected.n_obs
+    keys = data.obs["dataset"].astype(str) + "/" + data.obs["population"].astype(str)
+    np.testing.assert_allclose(data.to_df().groupby(keys).mean().loc[expected.obs_names], expected.X, rtol=1e-3)
+    np.testing.assert_allclose(data.obs["share"].groupby(keys).sum()[expected.obs_names], expected.obs["share"], 1e-5)
+    rna, protein = (data[data.obs["site"] == site] for site in ("rna-1", "protein-1"))
+    assert measure_transfer(rna.obsm["X_atlas"], rna.obs["label"], protein.obsm["X_atlas"], protein.obs["label"]) > 0.8
+
+
+def test_all_genes_have_the_means_of_named_genes_and_only_those_that_the_policy_lists(cluster, client):
+    with change_policy(cluster, "rna-2", released_genes=(GENE,)):
+        data = client.load_atlas_map("immune", genes="*", markers="*")
+    named = client.load_atlas_map("immune", genes=GENE.lower(), markers=MARKER)
+    np.testing.assert_array_equal(data[:, [f"{MARKER}_protein", GENE]].X, named.X)
+    counts = data.to_df().notna().groupby(data.obs["site"], observed=True).all().sum(axis=1)
+    assert counts["rna-1"] > 1000 and counts["rna-2"] == 1 and counts["protein-1"] >= len(get_links())
+    assert list_entries(cluster, "rna-2", "profiles")[-1].names[-1] == GENE
+    with change_policy(cluster, "rna-1", atlas_profiles=False), pytest.raises(PolicyError, match="atlas_profiles"):
+        client.load_atlas_map("immune", genes="*")
+    with pytest.raises(InputError, match="cannot be combined"):
+        client.load_atlas_map("immune", genes="*", metacells=True)
+
+
+def test_fold_changes_of_linked_genes_and_markers_agree(cluster, client, tmp_path):
+    markers, genes = zip(*get_links()[:10], strict=True)
+    options = "--genes", ",".join(genes), "--markers", ",".join(markers), "--output", tmp_path / "table.csv"
+    output = run_command("atlas", "fold-changes", "immune", "--cluster", cluster.directory, *options).stdout
+    table = pd.read_csv(tmp_path / "table.csv", index_col=["label", "feature"])
+    pd.testing.assert_frame_equal(table, client.load_atlas_fold_changes("immune", genes=genes, markers=markers), False)
+    changes = table["log2_fold_change"].unstack()
+    assert all(f"{label}: {feature} +" in output for label, feature in changes.idxmax(axis=1).items())
+    assert np.median([changes[gene].corr(changes[f"{marker}_protein"]) for marker, gene in get_links()[:10]]) > 0.7
+
+
 def test_another_version_gives_no_second_value_of_a_population(client):
     client.submit_atlas("pair", "label", datasets=FIRST_SITES[:2], seed=1)
     complete_atlas(client, "pair")
@@ -174,7 +217,8 @@ def test_dry_run_lists_the_arrays_that_left(cluster, client):
         "--impute-genes",
         GENE,
     )
-    alignment, populations = run_json_command(*arguments)[-2:]
+    alignment, populations, *others = run_json_command(*arguments)[-4:]
+    assert [entry["kind"] for entry in others] == ["profiles", "metacells"]
     sent = list_entries(cluster, "rna-1", "populations")[-1]
     assert (populations["content"] | {"atlas": "immune"}, tuple(populations["names"])) == (sent.content, sent.names)
     assert alignment["content"].keys() == list_entries(cluster, "rna-1", "alignment")[0].content.keys()

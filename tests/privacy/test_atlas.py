@@ -38,29 +38,28 @@ from fedmatch.transport.servers import ServerPool
 from tests.atlas.consortium import complete_atlas, wait_for_status
 from tests.datasets.preparation.fixtures import get_members
 from tests.privacy.cohorts import (
-    COMMON_GENES,
     LINKS,
-    MARKER_GENES,
     create_rna_cells,
-    create_unequal_cell_counts,
     get_donors,
-    get_expression,
-    set_counts,
 )
 from tests.privacy.consortium import PARTNER, SENDER
 from tests.privacy.figures import DisclosureError, check_figures, correlate
+from tests.privacy.planted_donors import (
+    ABSENT_GENES,
+    ADDED_DONOR,
+    CLONE_DONOR,
+    GENES,
+    LINKED_GENES,
+    MAX_CORRELATION,
+    MIN_CELL_COUNT,
+    MIN_DONOR_COUNT,
+    PRIVATE_GENES,
+    WITHDRAWN_DONOR,
+    compute_deviation,
+    create_cohort,
+    score_rows,
+)
 from tests.system.commands import wait_until
-
-MAX_CORRELATION = 0.6
-"""That of a donor with the mean of three donors, which the floors permit."""
-MIN_CELL_COUNT, MIN_DONOR_COUNT = 10, 3
-AXIS_COUNT = 5
-GENES, LINKED_GENES = COMMON_GENES[:90], MARKER_GENES[:4]
-PRIVATE_GENES = ["ONECELLG", "TWOCELLSG", "ONEDONORG", "TWODONORSG"]
-ABSENT_GENES = ["ZEROG", "UNKNOWNG"]
-"""The source has only the first, and no cell expresses it."""
-CLONE_DONOR, WITHDRAWN_DONOR, ADDED_DONOR = 0, 7, 8
-"""The last two have the most cells."""
 
 
 class Version(NamedTuple):
@@ -98,25 +97,6 @@ class Version(NamedTuple):
             "scores": self.decode_rows(scores, scores),
             "centroids": self.decode_rows(centroids[centroids.any(axis=1)], positions),
         }
-
-
-def create_cohort(seed):
-    """Return 9 unequal donors. `CLONE_DONOR` has 200 cells with the label "tumour" and a random profile."""
-    cell_counts = np.sort(create_unequal_cell_counts(9, 2700))
-    cell_counts[CLONE_DONOR] += 200
-    cells, random = create_rna_cells(seed, 9, cell_counts, [*PRIVATE_GENES, "ZEROG"]), np.random.default_rng(seed)
-    donors = get_donors(cells)
-    clone = np.flatnonzero(donors == CLONE_DONOR)[:200]
-    for gene in GENES:
-        set_counts(cells, clone, gene, random.poisson(random.lognormal(1, 1.2), len(clone)))
-    for gene, rows in zip(PRIVATE_GENES, ([2], [3, 4], donors == 2, np.isin(donors, (2, 3))), strict=True):
-        set_counts(cells, rows, gene, 30)
-    cells.obs["label"] = cells.obs["label"].cat.add_categories(["tumour", "rare"])
-    cells.obs.loc[cells.obs_names[clone], "label"] = "tumour"
-    cells.obs.loc[cells.obs_names[2:8], "label"] = "rare"
-    cells.obs["diagnosis"] = pd.Categorical(np.where(donors % 2, "case", "control"))
-    cells.obs["donor_index"] = donors
-    return cells
 
 
 def submit_atlas(consortium, name, dataset):
@@ -225,18 +205,6 @@ def case(request):
     return SimpleNamespace(versions=versions, expectation=lambda: pytest.raises(DisclosureError))
 
 
-def compute_deviation(cells, is_selected):
-    expression = get_expression(cells, GENES)
-    return expression[np.asarray(is_selected)].mean(axis=0) - expression[~np.asarray(is_selected)].mean(axis=0)
-
-
-def score_rows(table, profiles):
-    """Return the highest correlation of a profile with a row, a centred row or a principal axis of `table`."""
-    centered = table - table.mean(axis=0)
-    estimates = np.vstack([table, centered, np.linalg.svd(centered, full_matrices=False)[2][:AXIS_COUNT]])
-    return np.abs(np.corrcoef(estimates, profiles)[: len(estimates), len(estimates) :]).max()
-
-
 @pytest.mark.parametrize("view", ["means", "positions", "scores", "centroids"])
 def test_no_row_or_axis_is_the_profile_of_a_clone_or_a_donor(case, view):
     correlations = []
@@ -327,8 +295,10 @@ def test_gene_of_two_cells_or_two_donors_reads_like_an_absent_gene(case):
 
 def test_means_and_scores_are_averages_of_the_shared_metacells_and_no_second_values(protected_versions):
     for version in protected_versions:
-        received = np.hstack([version.rows[:, LINKED_GENES].X, version.summary["scores"][0]])
-        np.testing.assert_allclose(received, version.metacells.groupby(level=0).mean(), atol=1e-3)
+        expected, means = version.metacells.groupby(level=0).mean().to_numpy(), version.rows[:, LINKED_GENES].X
+        factors = means.sum(axis=0) / expected[:, : len(LINKED_GENES)].sum(axis=0)  # One for each gene.
+        assert (np.abs(np.log(factors)) <= 0.375).all()
+        np.testing.assert_allclose(np.hstack([means / factors, version.summary["scores"][0]]), expected, atol=1e-3)
 
 
 def test_both_releases_are_audited_and_the_server_cannot_read_the_populations(consortium, protected_versions):

@@ -12,6 +12,7 @@ from typer.testing import CliRunner
 import fedmatch
 from fedmatch.arrays import decode_arrays
 from fedmatch.cli.main import app
+from fedmatch.errors import PolicyError
 from tests.privacy.cohorts import COMMON_GENES, MARKER_GENES, create_rna_cells, get_donors, get_expression, set_counts
 from tests.privacy.consortium import PARTNER, SENDER, run_command
 from tests.privacy.figures import check_figures, correlate
@@ -83,6 +84,20 @@ def test_other_runs_and_requests_give_no_second_value(consortium, arrays):
     other_arrays = receive_arrays(consortium, consortium.complete_run(DATASET, seed=1), GENES[:0:-1])
     for name in ("is_suppressed", "predictabilities"):
         np.testing.assert_array_equal(other_arrays[name], arrays[name][:0:-1])
+
+
+def test_profiles_are_refused_by_default_and_only_the_partner_reads_them(consortium, run, arrays):
+    with pytest.raises(PolicyError, match="released_gene_profiles"):
+        consortium.client.impute_genes(run.run_id)
+    offset = len(consortium.read_server_traffic())
+    with consortium.restrict_policy(released_gene_profiles=GENES):
+        consortium.client.impute_genes(run.run_id)
+    content, traffic = consortium._read_newest_release(run), consortium.read_server_traffic()[offset:]
+    assert set(content["feature_names"]) == set(GENES) - set(WITHHELD_GENES)
+    profiles, columns = decode_arrays(content["arrays"]), list(map(GENES.index, content["feature_names"]))
+    for name in ("is_suppressed", "predictabilities"):
+        np.testing.assert_array_equal(profiles[name], arrays[name][columns])
+    assert b"ciphertext" in traffic and b"SHARED" not in traffic and profiles["directions"].tobytes() not in traffic
 
 
 def test_audit_log_and_dry_run_list_the_measures(consortium, run, arrays):

@@ -166,9 +166,12 @@ class AtlasClient:
             seconds = max(seconds, _POLL_SECONDS_PER_RUN * len(status.runs if status else ()))
             time.sleep(max(min(seconds, deadline - now), 0.0))
 
-    def load_map(self, name: str, features: Mapping[Side, Sequence[str]], skipped: Sequence[str]) -> "anndata.AnnData":
+    def load_map(
+        self, name: str, features: Mapping[Side, Sequence[str]], skipped: Sequence[str], has_metacells: bool = False
+    ) -> "anndata.AnnData":
         from fedmatch.atlas.map import DatasetPopulations, build_map
         from fedmatch.atlas.population_client import request_populations
+        from fedmatch.releases.selection import ALL_FEATURES
 
         status = (view := self._read_view(name)).status
         if status.state != "succeeded":
@@ -184,6 +187,8 @@ class AtlasClient:
             raise InputError(
                 f"a map has at most {MAX_FEATURE_COUNT} genes and as many markers, each of 1 to 256 characters"
             )
+        if any(ALL_FEATURES in names and (has_metacells or len(names) > 1) for names in features.values()):
+            raise InputError(f"{ALL_FEATURES!r} cannot be combined with other names of its side, or with meta-cells")
         plan.check_choices(skipped, status.datasets, "the datasets of the atlas")
         record = self._servers.read_record(view.keys[-1])
         sides = {describe_dataset(run.request, side): side for run in record.runs for side in SIDES}
@@ -192,17 +197,21 @@ class AtlasClient:
 
         def request_dataset(dataset: str) -> DatasetPopulations:
             site, _, dataset_name = dataset.partition("/")
-            request = self._sign_statement(PopulationRequest(record.key, dataset_name, tuple(features[sides[dataset]])))
+            names = tuple(features[sides[dataset]])
+            request = PopulationRequest(
+                record.key, dataset_name, names, "metacells" if has_metacells else "populations"
+            )
+            if ALL_FEATURES in names:
+                request = PopulationRequest(record.key, dataset_name, (), "profiles")
             try:
-                return DatasetPopulations(
-                    sides[dataset], request_populations(self._directory, self._servers, site, request)
-                )
+                content = request_populations(self._directory, self._servers, site, self._sign_statement(request))
+                return DatasetPopulations(sides[dataset], request, content)
             except FedmatchError as error:
                 raise type(error)(f"{error}; --skip {dataset} exports the map without that dataset") from error
 
         with ThreadPoolExecutor(_MAX_REQUEST_COUNT) as executor:
             populations = dict(zip(datasets, executor.map(request_dataset, datasets), strict=True))
-        return build_map(record.header, status, populations, features, skipped)
+        return build_map(record.header, status, populations, skipped)
 
     def read_lineages(
         self, status: AtlasStatus, datasets: Collection[str], get_record: Callable[[str], RunRecord]

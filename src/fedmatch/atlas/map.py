@@ -1,4 +1,4 @@
-"""The researcher's map: every site's populations in the atlas's axes, as an AnnData."""
+"""The researcher's map: every site's populations or meta-cells in the atlas's axes, as an AnnData."""
 
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
@@ -8,27 +8,45 @@ import msgspec
 import numpy as np
 import pandas as pd
 
-from fedmatch.arrays import decode_arrays
+from fedmatch.arrays import Arrays, decode_arrays
 from fedmatch.atlas.label_map import map_labels
 from fedmatch.atlas.populations import is_valid_content
 from fedmatch.errors import InputError
-from fedmatch.protocol.atlas import AtlasHeader
+from fedmatch.protocol.atlas import AtlasHeader, MapTable, PopulationRequest
 from fedmatch.protocol.atlas_api import AtlasStatus
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.protocol.spec import SIDES, Side
 from fedmatch.protocol.text import escape_text
+from fedmatch.storage.limits import check_memory
 
-_MARKER_SUFFIX = "_protein"
+MARKER_SUFFIX = "_protein"
 
 
 class DatasetPopulations(NamedTuple):
     side: Side
+    request: PopulationRequest
     content: ReleaseContent
 
 
-def _describe_populations(header: AtlasHeader, name: str, item: DatasetPopulations) -> tuple[pd.DataFrame, list[str]]:
+def _decode_table(name: str, item: DatasetPopulations) -> Arrays:
+    """Return the arrays, with both `shares` and `populations`. Populations may have come instead of meta-cells."""
+    request, content = item.request, item.content
+    tables: list[MapTable] = ["metacells", "populations"] if request.table == "metacells" else [request.table]
+    if not any(is_valid_content(content, table, len(request.features)) for table in tables):
+        raise InputError(f"the {request.table} of {name} do not fit their schema")
+    count = len((arrays := decode_arrays(content.arrays))["labels"])
+    defaults: Arrays = {
+        "shares": np.full(count, 1 / count, np.float32),
+        "populations": np.arange(count, dtype=np.uint8),
+    }
+    return defaults | {"is_metacell": np.full(count, "populations" in arrays)} | arrays
+
+
+def _describe_rows(
+    header: AtlasHeader, name: str, item: DatasetPopulations, arrays: Arrays
+) -> tuple[pd.DataFrame, list[str]]:
     """Return the rows of `obs`, and the labels that the label map omits."""
-    site, arrays = name.partition("/")[0], decode_arrays(item.content.arrays)
+    site, separator = name.partition("/")[0], "/metacell-" if arrays["is_metacell"][0] else "/"
     labels, omitted = map_labels(header.settings.label_map, site, item.content.label_names)
     columns = {
         "site": site,
@@ -37,38 +55,45 @@ def _describe_populations(header: AtlasHeader, name: str, item: DatasetPopulatio
         "label": np.array([label or None for label in (*labels, None)], object)[arrays["labels"]],
         "site_label": np.array([*item.content.label_names, None], object)[arrays["labels"]],
         "share": arrays["shares"],
+        "population": arrays["populations"],
+        "is_metacell": arrays["is_metacell"],
     }
-    return pd.DataFrame(columns, [f"{name}/{index}" for index in range(len(arrays["shares"]))]), omitted
+    return pd.DataFrame(columns, [f"{name}{separator}{index}" for index in range(len(arrays["shares"]))]), omitted
 
 
 def build_map(
-    header: AtlasHeader,
-    status: AtlasStatus,
-    datasets: Mapping[str, DatasetPopulations],
-    features: Mapping[Side, Sequence[str]],
-    skipped: Sequence[str],
+    header: AtlasHeader, status: AtlasStatus, datasets: Mapping[str, DatasetPopulations], skipped: Sequence[str]
 ) -> anndata.AnnData:
-    """`datasets` are by SITE/DATASET. Each has the means of the `features` of its side."""
-    names = [name + _MARKER_SUFFIX * (side == "protein") for side in SIDES for name in features[side]]
-    variables = pd.DataFrame(
-        {"side": pd.Categorical([side for side in SIDES for _ in features[side]])}, pd.Index(names, object)
-    )
-    frames, positions, means, messages = [], [], [], []
+    """`datasets` are by SITE/DATASET."""
+    tables = {name: _decode_table(name, item) for name, item in datasets.items()}
+    features = {name: item.content.feature_names or item.request.features for name, item in datasets.items()}
+    sides = {
+        feature + MARKER_SUFFIX * (side == "protein"): side
+        for side in SIDES
+        for name in datasets
+        for feature in (features[name] if datasets[name].side == side else ())
+    }
+    variables = pd.DataFrame({"side": pd.Categorical(list(sides.values()))}, pd.Index(list(sides), object))
+    row_count = sum(len(arrays["labels"]) for arrays in tables.values())
+    check_memory(4 * row_count * len(variables), f"a map of {row_count:,} rows and {len(variables):,} features")
+    frames, means, messages = list[pd.DataFrame](), np.full((row_count, len(variables)), np.nan, np.float32), []
     for name, item in datasets.items():
-        if not is_valid_content(item.content, len(features[item.side])):
-            raise InputError(f"the populations of {name} do not fit their schema")
-        arrays, (frame, omitted) = decode_arrays(item.content.arrays), _describe_populations(header, name, item)
+        arrays, start = tables[name], sum(map(len, frames))
+        frame, omitted = _describe_rows(header, name, item, arrays)
         frames.append(frame)
-        positions.append(arrays["positions"])
-        means.append(np.full((len(frame), len(names)), np.nan, np.float32))
-        means[-1][:, (variables["side"] == item.side).to_numpy()] = arrays["means"]
-        if absent := [f for f, is_nan in zip(features[item.side], np.isnan(arrays["means"][0]), strict=True) if is_nan]:
+        suffix = MARKER_SUFFIX * (item.side == "protein")
+        columns = variables.index.get_indexer([feature + suffix for feature in features[name]])
+        means[start : start + len(frame), columns] = arrays["means"]
+        if absent := [f for f, is_nan in zip(features[name], np.isnan(arrays["means"][0]), strict=True) if is_nan]:
             messages.append(f"{name} lacks {', '.join(absent)}, or its floors withhold that")
+        if item.request.table == "metacells" and not arrays["is_metacell"][0]:
+            messages.append(f"{name} has sent populations, because its policy lacks atlas_metacells = true")
         if omitted:
             messages.append(f"the label map omits these labels of {name}: {', '.join(map(repr, omitted))}")
     messages += [f"{run.pair}: {text}" for run in status.runs for text in (run.warning, run.notice) if text]
     observations = pd.concat(frames)
-    observations = observations.astype(dict.fromkeys(observations.columns.drop("share"), "category"))
+    text_columns = observations.columns.drop(["share", "population", "is_metacell"])
+    observations = observations.astype(dict.fromkeys(text_columns, "category"))
     description = {"name": header.name, "researcher": header.researcher, "version": header.version}
     description |= {
         key: msgspec.json.encode(value).decode() for key, value in (("dropped", status.dropped), ("skipped", skipped))
@@ -76,9 +101,9 @@ def build_map(
     if messages:
         description["warning"] = escape_text("; ".join(messages))
     return anndata.AnnData(
-        np.vstack(means),
+        means,
         observations,
         variables,
         uns={"atlas_map": description},
-        obsm={"X_atlas": np.vstack(positions)},
+        obsm={"X_atlas": np.vstack([arrays["positions"] for arrays in tables.values()], dtype=np.float32)},
     )

@@ -1,81 +1,139 @@
-"""The release of a dataset's shared populations to the researcher. No request changes their members."""
+"""The release of a dataset's shared populations, or meta-cells, to the researcher. No request changes their members.
 
-from collections.abc import Sequence
+Each row has `positions`, `labels` and `means`. A population also has `shares`, and a meta-cell `populations`.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from fedmatch.arrays import Array, decode_arrays, describe_arrays, encode_arrays
+from fedmatch.arrays import Array, Arrays, decode_arrays, describe_arrays, encode_arrays
 from fedmatch.atlas.alignment.site import average_populations, get_shared_populations
+from fedmatch.datasets.floors import PooledFeatures
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.links.resolve import GeneIndex
 from fedmatch.numerics.embedding import DIMENSION_COUNT
+from fedmatch.protocol.atlas import MapTable
+from fedmatch.protocol.messages import MAX_MESSAGE_BYTES
 from fedmatch.protocol.releases import ReleaseContent
-from fedmatch.releases.interfaces import LabelledColumn, Sender
+from fedmatch.releases.gene_quality import SharedPopulations
+from fedmatch.releases.genes import convert_values
+from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, Sender
+from fedmatch.releases.levels import compute_level_factors
+
+_MAX_ARRAY_BYTES = MAX_MESSAGE_BYTES - (1 << 20)
 
 
-def _label_populations(dataset: PreparedDataset, column: LabelledColumn) -> tuple[Array, tuple[str, ...]]:
-    """A population has the label that over half of its meta-cells would release, or else none."""
-    populations, codes = get_shared_populations(dataset), column.metacell_codes
-    is_released = (codes >= 0) & (codes < len(column.values))
-    counts = np.zeros((populations.max() + 1, len(column.values) + 1), np.int64)
-    np.add.at(counts, (populations[is_released], codes[is_released]), 1)
-    has_label = 2 * counts.max(axis=1) > np.bincount(populations)
-    labels = np.full(len(counts), -1, np.int32)
-    released_codes, labels[has_label] = np.unique(counts.argmax(axis=1)[has_label], return_inverse=True)
+class MapQuery(NamedTuple):
+    """What the policy allows of a `PopulationRequest`."""
+
+    table: MapTable
+    features: tuple[str, ...]
+    label_column: str
+    """Empty if the site sends no labels."""
+
+
+def _label_groups(groups: Array, column: LabelledColumn) -> tuple[Array, tuple[str, ...]]:
+    """A group has the label that over half of its meta-cells would release, or else none."""
+    codes, value_count = column.metacell_codes, len(column.values)
+    is_released = (codes >= 0) & (codes < value_count)
+    keys, counts = np.unique((groups.astype(np.int64) * value_count + codes)[is_released], return_counts=True)
+    sizes = np.bincount(groups)
+    labelled_groups, winners = np.divmod(keys[2 * counts > sizes[keys // value_count]], value_count)
+    labels = np.full(len(sizes), -1, np.int32)
+    released_codes, labels[labelled_groups] = np.unique(winners, return_inverse=True)
     return labels, tuple(column.values[code] for code in released_codes)
 
 
-def _read_means(dataset: PreparedDataset, sender: Sender, features: Sequence[str]) -> Array:
-    """Return float32[shared meta-cell, feature] with the pool means.
+def _find_features(dataset: PreparedDataset, names: Sequence[str]) -> list[str | None]:
+    """Return the dataset's spelling of each of `names`, or None if it lacks one."""
+    if dataset.side == "protein":
+        return [name if name in dataset.linkable_features else None for name in names]
+    features, index = set(dataset.feature_names), GeneIndex(dataset.feature_names)
+    return [name if name in features else next(iter(index.find_genes(name)), None) for name in names]
+
+
+def _read_means(
+    dataset: PreparedDataset, sender: Sender, names: Sequence[str], select_rows: Callable[[Array], Array]
+) -> Array:
+    """Return float32[row, feature]. `select_rows` maps the pool means of one feature to the rows.
 
     A feature is NaN if it is absent, or if the floors leave so little of it that its means would read as no expression.
     """
+    shared_count, features = dataset.shared_metacell_count, _find_features(dataset, names)
+    columns, found = [index for index, name in enumerate(features) if name], list(filter(None, features))
+
+    def convert_means(values: Array, is_suppressed: bool = False) -> Array:
+        return select_rows(values) * np.float32("nan" if is_suppressed or (values == values[0]).all() else 1)
+
+    def convert_gene(gene: PooledFeatures) -> Array:
+        return convert_means(gene.values[0], gene.is_suppressed[0])
+
     if dataset.side == "protein":
-        is_present = np.isin(features, dataset.linkable_features)
-        rows = [dataset.linkable_features.index(name) for name in features if name in dataset.linkable_features]
-        values = dataset.linkable_values[:][rows, : dataset.shared_metacell_count]
+        rows = map(dataset.linkable_features.index, found)
+        vectors = [convert_means(dataset.linkable_values[row : row + 1][0, :shared_count]) for row in rows]
     else:
-        index = GeneIndex(dataset.feature_names)
-        is_present = np.array(
-            [name in dataset.feature_names or bool(index.find_genes(name)) for name in features], bool
-        )
-        genes = [name for name, has_gene in zip(features, is_present, strict=True) if has_gene]
-        values = np.zeros((0, dataset.shared_metacell_count))
-        if genes:
-            pooled = sender.pool_genes(genes)
-            values = np.where(pooled.is_suppressed[:, None], np.nan, pooled.values)
-    means = np.full((dataset.shared_metacell_count, len(features)), np.nan, np.float32)
-    means[:, is_present] = np.where((values != values[:, :1]).any(axis=1), values.T, np.nan)
+        vectors = sender.map_pooled_features(convert_gene, found) if found else []
+    means = np.full((len(select_rows(np.zeros(shared_count))), len(names)), np.nan, np.float32)
+    for column, vector, factor in zip(columns, vectors, compute_level_factors(dataset, found), strict=True):
+        means[:, column] = vector * factor
     return means
 
 
-def compute_populations(
-    dataset: PreparedDataset, sender: Sender, positions: Array, column: str, features: Sequence[str]
+def compute_table(
+    dataset: PreparedDataset, sender: Sender, embed_components: Callable[[Array], Array], query: MapQuery
 ) -> ReleaseContent:
-    """`column` is empty if the site sends no labels. A share counts meta-cells, as in a run's report."""
-    populations, names = get_shared_populations(dataset), tuple[str, ...]()
-    labels = np.full(len(positions), -1, np.int32)
-    if column:
-        labels, names = _label_populations(dataset, sender.label_column(column))
-    arrays = {
-        "positions": positions,
-        "shares": (np.bincount(populations) / len(populations)).astype(np.float32),
-        "labels": labels,
-        "means": average_populations(dataset, _read_means(dataset, sender, features)),
-    }
-    return ReleaseContent(encode_arrays(arrays), names)
+    """A share counts meta-cells, as in a run's report. The order of meta-cells follows from the values that leave."""
+    populations, components = get_shared_populations(dataset), dataset.metacell_components
+    if query.table == "metacells":
+        if len(populations) * (2 * (DIMENSION_COUNT + len(query.features)) + 5) > _MAX_ARRAY_BYTES:
+            raise ReleaseError(f"the means of {len(populations):,} meta-cells exceed a message; request fewer features")
+        positions = embed_components(components[: len(populations)]).astype(np.float16)
+        order = np.lexsort([*positions.T, populations])
+        arrays: Arrays = {"positions": positions[order], "populations": populations[order].astype(np.uint8)}
+        groups = np.argsort(order)
+        means = convert_values(_read_means(dataset, sender, query.features, lambda values: values[order]))
+    else:
+        arrays = {
+            "positions": embed_components(average_populations(dataset, components)),
+            "shares": (np.bincount(populations) / len(populations)).astype(np.float32),
+        }
+        groups = populations
+        means = _read_means(dataset, sender, query.features, SharedPopulations.read_dataset(dataset).average_values)
+    labels, label_names, feature_names = np.full(len(means), -1, np.int32), tuple[str, ...](), tuple[str, ...]()
+    if query.label_column:
+        labels, label_names = _label_groups(groups, sender.label_column(query.label_column))
+    if query.table == "profiles":  # The name of a withheld gene would show that the source has it.
+        columns = np.flatnonzero(~np.isnan(means[0]))
+        means, feature_names = means[:, columns], tuple(query.features[column] for column in columns)
+    arrays |= {"labels": labels, "means": means}
+    return ReleaseContent(encode_arrays(arrays), label_names, feature_names=feature_names)
 
 
-def is_valid_content(content: ReleaseContent, feature_count: int, population_count: int | None = None) -> bool:
+def is_valid_content(
+    content: ReleaseContent, table: MapTable, feature_count: int, row_count: int | None = None
+) -> bool:
+    """`feature_count` is that of the request. Profiles name their own features."""
     try:
         arrays = decode_arrays(content.arrays)
     except (msgspec.DecodeError, ValueError):
         return False
-    count = len(arrays.get("shares", ())) if population_count is None else population_count
-    return describe_arrays(arrays) == {
-        "positions": f"float32{[count, DIMENSION_COUNT]}",
-        "shares": f"float32{[count]}",
-        "labels": f"int32{[count]}",
-        "means": f"float32{[count, feature_count]}",
-    } and set(arrays["labels"].tolist()) - {-1} == set(range(len(content.label_names)))
+    count = np.size(arrays.get("labels", ())) if row_count is None else row_count
+    if table == "profiles":
+        feature_count = len(set(content.feature_names))
+    data_type, expected = "float32", {"shares": f"float32[{count}]"}
+    if table == "metacells":
+        data_type, expected = "float16", {"populations": f"uint8[{count}]"}
+    expected |= {
+        "positions": f"{data_type}{[count, DIMENSION_COUNT]}",
+        "labels": f"int32[{count}]",
+        "means": f"{data_type}{[count, feature_count]}",
+    }
+    return (
+        describe_arrays(arrays) == expected
+        and count > 0
+        and len(content.feature_names) == feature_count * (table == "profiles")
+        and set(arrays["labels"].tolist()) - {-1} == set(range(len(content.label_names)))
+    )

@@ -26,6 +26,7 @@ from fedmatch.cli.options import (
     print_fields,
     print_json,
     print_warning,
+    split_names,
 )
 from fedmatch.cli.run_options import AcceptConflictingLinks, AcceptInconclusive
 from fedmatch.client import Client
@@ -38,6 +39,7 @@ from fedmatch.storage.temporary import replace_private_file
 app = typer.Typer(help="Match all sites with each other, and give their cells one annotation.", no_args_is_help=True)
 
 _MAX_LISTED_RUN_COUNT = 20
+_PRINTED_FEATURE_COUNT = 5
 _CHOICE = "SITE[/DATASET]"
 _COLUMN_HELP = "The annotation column that each site sends to its partners."
 _SENDERS_HELP = "Which sites send labels. The others only receive them."
@@ -50,6 +52,8 @@ _SiteColumns = Annotated[
     ),
 ]
 _Skip = Annotated[list[str] | None, typer.Option(metavar=_CHOICE, help="Leave it out of the map. Repeatable.")]
+_Genes = Annotated[list[str] | None, typer.Option(metavar="A,B", help="Genes to average, or '*' for all. Repeatable.")]
+_Markers = Annotated[list[str] | None, typer.Option(metavar="A,B", help="Likewise, markers.")]
 _Force = Annotated[bool, typer.Option("--force", help="Replace an existing file.")]
 _LabelMapPath = Annotated[
     Path | None, typer.Option("--label-map", help="CSV with the columns label,atlas_label, and optionally site.")
@@ -220,13 +224,9 @@ def wait_for_atlas(
 
 def _check_output_path(path: Path, suffix: str, force: bool) -> None:
     if path.suffix.lower() != suffix or path.is_dir() or not path.parent.is_dir():
-        raise InputError(f"the output {path} must be an {suffix} file in an existing directory")
+        raise InputError(f"the output {path} must be a file that ends in {suffix}, in an existing directory")
     if path.exists() and not force:
         raise InputError(f"{path} exists; choose another output, or pass --force")
-
-
-def _split_names(items: list[str] | None) -> list[str]:
-    return list(filter(None, map(str.strip, ",".join(items or ()).split(","))))
 
 
 @contextmanager
@@ -244,8 +244,11 @@ def export_map(
     name: _Name,
     cluster: ClusterDirectory,
     output_path: Annotated[Path, typer.Option("--output", help="The .h5ad file to write.")],
-    genes: Annotated[list[str] | None, typer.Option(metavar="A,B", help="Genes to average. Repeatable.")] = None,
-    markers: Annotated[list[str] | None, typer.Option(metavar="A,B", help="Markers to average. Repeatable.")] = None,
+    genes: _Genes = None,
+    markers: _Markers = None,
+    has_metacells: Annotated[
+        bool, typer.Option("--metacells", help="A row for each meta-cell, where a site's policy allows it.")
+    ] = False,
     skip: _Skip = None,
     force: _Force = False,
 ) -> None:
@@ -253,11 +256,48 @@ def export_map(
     _check_output_path(output_path, ".h5ad", force)
     with _print_warnings():
         data = Client(cluster).load_atlas_map(
-            name, genes=_split_names(genes), markers=_split_names(markers), skip=skip or ()
+            name, genes=split_names(genes), markers=split_names(markers), skip=skip or (), metacells=has_metacells
         )
     with replace_private_file(output_path) as temporary_path:
         data.write_h5ad(temporary_path)
-    print(f"Wrote {data.n_obs} populations of {data.obs['dataset'].nunique()} datasets to {output_path}.")
+    counts = {"meta-cells": data.obs["is_metacell"].sum(), "populations": (~data.obs["is_metacell"]).sum()}
+    rows = " and ".join(f"{count:,} {noun}" for noun, count in counts.items() if count)
+    print(f"Wrote {rows} of {data.obs['dataset'].nunique()} datasets to {output_path}.")
+
+
+@app.command(
+    "fold-changes", epilog="Example: fedmatch atlas fold-changes immune --cluster DIR --genes '*' --output markers.csv"
+)
+def write_fold_changes(
+    name: _Name,
+    cluster: ClusterDirectory,
+    output_path: Annotated[Path | None, typer.Option("--output", help="A .csv file for the whole table.")] = None,
+    genes: _Genes = None,
+    markers: _Markers = None,
+    reference: Annotated[str | None, typer.Option(help="The label to compare with. Default: all others.")] = None,
+    skip: _Skip = None,
+    force: _Force = False,
+) -> None:
+    """Show the genes and markers with each label's largest fold changes. They are descriptive, and have no p-value."""
+    import pyarrow as pa
+
+    from fedmatch.results.export import escape_formulas
+
+    if output_path:
+        _check_output_path(output_path, ".csv", force)
+    with _print_warnings():
+        table = Client(cluster).load_atlas_fold_changes(
+            name, genes=split_names(genes), markers=split_names(markers), reference=reference, skip=skip or ()
+        )
+    for label, rows in table.groupby(level="label"):
+        largest = rows["log2_fold_change"].droplevel("label").head(_PRINTED_FEATURE_COUNT)
+        print(escape_text(f"{label}: {', '.join(f'{feature} {value:+.1f}' for feature, value in largest.items())}"))
+    if output_path:
+        table = table.reset_index()
+        table = table.assign(**{key: escape_formulas(pa.array(table[key])).tolist() for key in ("label", "feature")})
+        with replace_private_file(output_path) as temporary_path:
+            table.to_csv(temporary_path, index=False)
+        print(f"Wrote {output_path}.")
 
 
 @app.command("report", epilog="Example: fedmatch atlas report immune --cluster DIR --output atlas.html")

@@ -104,6 +104,8 @@ def write_open_policy(
         released_marker_profiles=(WILDCARD,),
         atlas_embedding=True,
         atlas_populations=True,
+        atlas_profiles=True,
+        atlas_metacells=True,
         min_metacell_donors=min_metacell_donors,
         accept_inconclusive=True,
     )

@@ -93,13 +93,18 @@ class AtlasAlignment(msgspec.Struct, frozen=True):
     """By dataset name, the arrays of `atlas.alignment.schema`."""
 
 
-class PopulationRequest(msgspec.Struct, frozen=True, tag="populations"):
+MapTable = Literal["populations", "metacells", "profiles"]
+
+
+class PopulationRequest(msgspec.Struct, frozen=True, tag="populations", omit_defaults=True):
     """The statement that the researcher signs for each dataset."""
 
     key: AtlasKey
     dataset: Name
     features: Annotated[tuple[_Text, ...], msgspec.Meta(max_length=MAX_FEATURE_COUNT)]
     """Markers or genes, by the dataset's side."""
+    table: MapTable = "populations"
+    """`profiles` are the populations with every allowed feature. A site that forbids `metacells` sends populations."""
 
     @property
     def digest(self) -> str:

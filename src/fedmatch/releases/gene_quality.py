@@ -40,17 +40,22 @@ class SharedPopulations(NamedTuple):
     metacell_sizes: Array
     sizes: Array
     """Both count cells."""
+    metacell_counts: Array
 
     @classmethod
     def read_dataset(cls, dataset: PreparedDataset) -> "SharedPopulations":
         sizes = np.diff(dataset.metacell_offsets[: dataset.shared_metacell_count + 1]).astype(np.float64)
         indices = np.unique(dataset.metacell_populations[: len(sizes)], return_inverse=True)[1]
-        return cls(indices, sizes, np.bincount(indices, sizes))
+        return cls(indices, sizes, np.bincount(indices, sizes), np.bincount(indices))
+
+    def average_values(self, values: Array) -> Array:
+        """Return the float32 mean of each population's meta-cells."""
+        return (np.bincount(self.indices, values) / self.metacell_counts).astype(np.float32)
 
 
 def compute_predictabilities(genes: PooledFeatures, shared: SharedPopulations) -> Array:
     """Return the uint8 number of whole steps in each gene's correlation with the means of the shared populations."""
-    (populations, sizes, population_sizes), cell_count = shared, int(shared.sizes.sum())
+    (populations, sizes, population_sizes, _), cell_count = shared, int(shared.sizes.sum())
     sums = np.array([np.bincount(populations, means * sizes) for means in genes.values])
     differences = sums / population_sizes - sum_rows(sums)[:, None] / cell_count
     explained = sum_rows(differences * differences * population_sizes) / cell_count

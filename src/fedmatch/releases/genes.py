@@ -106,7 +106,7 @@ def _average_mutual_neighbors(means: Array, neighbors: Array, metacells: Array) 
 def convert_values(values: Array) -> Array:
     """Return `values` as float16, or raise `ReleaseError` if one does not fit."""
     if (np.abs(values) > _MAX_VALUE).any():
-        raise ReleaseError(f"a gene's values exceed {_MAX_VALUE:,.0f}; the RNA site has to rescale its source")
+        raise ReleaseError(f"a feature's values exceed {_MAX_VALUE:,.0f}; the site has to rescale its source")
     return values.astype(np.float16)
 
 

@@ -1,7 +1,8 @@
 """Population profiles, which `gene_profiles` and `marker_profiles` release. See journal/release-profiles.md.
 
-A profile is the mean of a feature's pool means over one of the dataset's fixed populations. Only populations with a
-pair leave, and only features that vary between them, so a withheld feature cannot be told from an absent one.
+A profile is the mean of a feature's pool means over one of the dataset's fixed populations, times the feature's factor
+of `levels`. Only populations with a pair leave, and only features that vary between them, so a withheld feature cannot
+be told from an absent one.
 
 - `profiles` (float16[population, feature]), for the features in `ReleaseContent.feature_names`
 - `is_suppressed`, `predictabilities` (uint8[feature]): as in a release of genes
@@ -24,6 +25,7 @@ from fedmatch.protocol.releases import CONTENT_VERSION, ReleaseContent, ReleaseR
 from fedmatch.releases.gene_quality import PREDICTABILITY_STEP_COUNT, SharedPopulations, compute_predictabilities
 from fedmatch.releases.genes import check_floors, convert_values
 from fedmatch.releases.interfaces import Permissions, ReleaseError, Sender
+from fedmatch.releases.levels import compute_level_factors
 
 
 class Profiles(NamedTuple):
@@ -36,13 +38,13 @@ class Profiles(NamedTuple):
 def compute_profiles(sender: Sender, dataset: PreparedDataset, names: Sequence[str]) -> Profiles:
     """Return the profiles of the genes or markers `names`. They depend on no run and no other feature."""
     shared = SharedPopulations.read_dataset(dataset)
-    metacell_counts = np.bincount(shared.indices)
 
     def summarize_feature(pooled: PooledFeatures) -> Profiles:
-        means = (np.bincount(shared.indices, pooled.values[0]) / metacell_counts).astype(np.float32)
+        means = shared.average_values(pooled.values[0])
         return Profiles(means[:, None], pooled.is_suppressed, compute_predictabilities(pooled, shared))
 
-    return Profiles(*map(np.hstack, zip(*sender.map_pooled_features(summarize_feature, names), strict=True)))
+    profiles = Profiles(*map(np.hstack, zip(*sender.map_pooled_features(summarize_feature, names), strict=True)))
+    return profiles._replace(means=profiles.means * compute_level_factors(dataset, names))
 
 
 def authorize_features(

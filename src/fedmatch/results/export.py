@@ -133,10 +133,10 @@ def _generate_batches(fields: ExportFields, block: Block, directory: Path) -> It
             yield rows, pa.table([*batch.columns, *imputed], names)
 
 
-def _escape_formulas(texts: pa.Array) -> pa.Array:
+def escape_formulas(texts: pa.Array) -> pa.Array:
     """Text that a spreadsheet would evaluate as a formula gets a leading apostrophe."""
     if pa.types.is_dictionary(texts.type):
-        return _escape_formulas(texts.dictionary).take(texts.indices)
+        return escape_formulas(texts.dictionary).take(texts.indices)
     return pc.replace_substring_regex(texts.cast(pa.string()), _FORMULA_PATTERN, r"'\1")
 
 
@@ -145,7 +145,7 @@ def _write_csv(fields: ExportFields, blocks: Iterator[Block], path: Path) -> Non
         for _, table in (batch for block in blocks for batch in _generate_batches(fields, block, path.parent)):
             for index, field in enumerate(table.schema):
                 if field.name == "cell" or pa.types.is_dictionary(field.type):
-                    table = table.set_column(index, field.name, _escape_formulas(table[index].combine_chunks()))
+                    table = table.set_column(index, field.name, escape_formulas(table[index].combine_chunks()))
             pyarrow.csv.write_csv(table, file, pyarrow.csv.WriteOptions(include_header=file.tell() == 0))
 
 

@@ -10,7 +10,7 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.releases import CONTENT_VERSION, ReleaseContent, create_release_request
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.releases.kinds import KINDS
-from fedmatch.site.governance.atlas_releases import PlainPopulations, PlainSummary
+from fedmatch.site.governance.atlas_releases import PLAIN_TABLES, PlainSummary
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.message_rules import MESSAGE_RULES, PlainRelease, get_message_rule
 from tests.archives.archive import extract_archive
@@ -39,10 +39,10 @@ def forbid_key(site, key):
 
 def test_table_has_exactly_the_types_of_a_link_to_a_server():
     outgoing, incoming = set(get_args(messages.SiteToServer)), set(get_args(messages.ServerToSite))
-    assert set(MESSAGE_RULES) == outgoing | incoming | {PlainRelease, PlainSummary, PlainPopulations}
+    assert set(MESSAGE_RULES) == outgoing | incoming | {PlainRelease, PlainSummary, *PLAIN_TABLES.values()}
     accepted = {message_type for message_type, rule in MESSAGE_RULES.items() if rule.may_leave}
     wrapped = {messages.Release, messages.AtlasSummary, messages.Populations}
-    assert accepted == outgoing - wrapped | {PlainRelease, PlainSummary, PlainPopulations}
+    assert accepted == outgoing - wrapped | {PlainRelease, PlainSummary, *PLAIN_TABLES.values()}
 
 
 def test_new_message_type_is_neither_sent_nor_answered(monkeypatch):

@@ -18,8 +18,8 @@ from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.release_jobs import ColumnJob, JobQueues, PopulationJob, QueueKey, SummaryJob
 from fedmatch.site.governance.atlas_releases import (
+    PLAIN_TABLES,
     AtlasDataset,
-    PlainPopulations,
     PlainSummary,
     authorize_populations,
     authorize_summary,
@@ -49,10 +49,10 @@ class AtlasSender:
                 return await outbox.authorize_message(await self._compute_summary(message), server)
             job, dataset = await asyncio.to_thread(self._authorize_populations, message)
             record = await asyncio.to_thread(self._host.ledger.read_record, job.run_id)
-            result = await self._jobs.poll_job(job, QueueKey("populations", bool(job.request.features)))
+            result = await self._jobs.poll_job(job, QueueKey("populations", bool(job.query.features)))
             reply = result or messages.ReleasePending(0.0)
             plain = (
-                PlainPopulations(dataset, reply, job.request, message.signed_key, job.is_cell_column)
+                PLAIN_TABLES[job.query.table](dataset, reply, job.request, message.signed_key, job.is_cell_column)
                 if isinstance(reply, ReleaseContent)
                 else reply
             )
@@ -130,9 +130,9 @@ class AtlasSender:
         if signer != Identity(atlas.header.researcher, "researcher"):
             raise PolicyError(f"only researcher {atlas.header.researcher} can request the populations of this atlas")
         verify_recipient_key(self._layout.directory, message.signed_key, signer, request.digest)
-        authorize_populations(self._host.registry, dataset, request)
+        _, query = authorize_populations(self._host.registry, dataset, request)
         if (dataset.name, digest) in self._get_superseded_datasets():  # Its source may have outdated annotations.
             raise UnavailableError(f"dataset {dataset.name} was superseded after the site's backup")
         is_cell_column = self._host.registry.get_rules(dataset.requests[0]).is_cell_column(dataset.label_column)
         run_id = atlas.group_dataset_runs(self._host.site)[dataset.name][0].run_id
-        return PopulationJob(dataset.name, digest, request, run_id, dataset.label_column, is_cell_column), dataset
+        return PopulationJob(dataset.name, digest, request, run_id, query, is_cell_column), dataset

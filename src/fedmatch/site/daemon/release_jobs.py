@@ -11,6 +11,7 @@ from typing import NamedTuple
 import msgspec
 import psutil
 
+from fedmatch.atlas.populations import MapQuery
 from fedmatch.errors import FedmatchError
 from fedmatch.protocol.atlas import PopulationRequest
 from fedmatch.protocol.instructions import RejectionError
@@ -72,7 +73,7 @@ class PopulationJob(msgspec.Struct, frozen=True, tag=True):
     request: PopulationRequest
     run_id: str
     """Any run of the dataset in the atlas."""
-    label_column: str
+    query: MapQuery
     is_cell_column: bool
 
 

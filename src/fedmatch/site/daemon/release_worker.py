@@ -37,7 +37,7 @@ from fedmatch.system import configure_allocator
 
 
 def _run_atlas_job(layout: SiteLayout, registration: Registration, job: SummaryJob | PopulationJob) -> ReleaseContent:
-    from fedmatch.atlas.populations import compute_populations
+    from fedmatch.atlas.populations import compute_table
     from fedmatch.site.atlas_embedding import compute_summary, read_embedding
 
     key = job.atlas_key if isinstance(job, SummaryJob) else job.request.key
@@ -46,12 +46,12 @@ def _run_atlas_job(layout: SiteLayout, registration: Registration, job: SummaryJ
     try:
         if isinstance(job, SummaryJob):
             return ReleaseContent(encode_arrays(compute_summary(layout, atlas, job.dataset_name)))
-        positions = read_embedding(layout, atlas, job.dataset_name).embed_populations()
+        embedding = read_embedding(layout, atlas, job.dataset_name)
     except InputError as error:
         raise ReleaseError("a run of the atlas has been removed or is lost; run `fedmatch atlas update`") from error
     dataset = open_dataset(layout, job.dataset_digest)
     sender = DatasetSender(layout, registration, dataset, is_cell_column=job.is_cell_column)
-    return compute_populations(dataset, sender, positions, job.label_column, job.request.features)
+    return compute_table(dataset, sender, embedding.embed_components, job.query)
 
 
 def _run_job(layout: SiteLayout, registration: Registration, job: Job) -> JobResult:

@@ -2,13 +2,15 @@
 
 from typing import NamedTuple
 
+import msgspec
+
 from fedmatch.arrays import decode_arrays
 from fedmatch.atlas import populations
 from fedmatch.atlas.alignment.schema import is_valid_summary
 from fedmatch.atlas.alignment.site import get_shared_populations
 from fedmatch.datasets.prepared import FORMAT_VERSION, PreparedDataset
 from fedmatch.errors import PolicyError
-from fedmatch.protocol.atlas import PopulationRequest
+from fedmatch.protocol.atlas import MapTable, PopulationRequest
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRequest, Signed
 from fedmatch.protocol.releases import ReleaseContent
@@ -44,6 +46,25 @@ class PlainPopulations(NamedTuple):
     is_cell_column: bool
 
 
+class PlainProfiles(PlainPopulations):
+    pass
+
+
+class PlainMetacells(PlainPopulations):
+    pass
+
+
+PLAIN_TABLES: dict[MapTable, type[PlainPopulations]] = {
+    "populations": PlainPopulations,
+    "profiles": PlainProfiles,
+    "metacells": PlainMetacells,
+}
+
+
+def get_table(release: PlainPopulations) -> MapTable:
+    return next(table for table, release_type in PLAIN_TABLES.items() if type(release) is release_type)
+
+
 def _authorize_runs(registry: DatasetRegistry, dataset: AtlasDataset) -> PreparedDataset:
     """Apply the checks of any release to every run: the parties, the floors and the withdrawals."""
     for request in dataset.requests:
@@ -62,17 +83,26 @@ def authorize_summary(registry: DatasetRegistry, dataset: AtlasDataset) -> Prepa
 
 def authorize_populations(
     registry: DatasetRegistry, dataset: AtlasDataset, request: PopulationRequest
-) -> PreparedDataset:
+) -> tuple[PreparedDataset, populations.MapQuery]:
     """Like `authorize_summary`. Labels and means also need what their release to a partner or to the shards needs."""
-    rules = registry.get_rules(dataset.requests[0])
+    rules, table, features = registry.get_rules(dataset.requests[0]), request.table, request.features
     if not rules.atlas_populations:
         raise PolicyError("the policy lacks atlas_populations = true")
     prepared = _authorize_runs(registry, dataset)
     if dataset.label_column:
         rules.check_column(dataset.label_column)
-    for feature in request.features:
+    for feature in features:
         (rules.check_gene if prepared.side == "rna" else rules.check_marker)(feature)
-    return prepared
+    if table == "metacells" and not rules.atlas_metacells:
+        table = "populations"
+    if table == "profiles":
+        if not rules.atlas_profiles:
+            raise PolicyError("the policy lacks atlas_profiles = true, which all genes or markers at once need")
+        if prepared.side == "rna":
+            features = rules.select_allowed_names("released_genes", prepared.feature_names)
+        else:
+            features = rules.select_allowed_names("linkable_features", prepared.linkable_features)
+    return prepared, populations.MapQuery(table, features, dataset.label_column)
 
 
 def _count_populations(dataset: PreparedDataset) -> int:
@@ -86,9 +116,12 @@ def check_summary(registry: DatasetRegistry, release: PlainSummary) -> None:
 
 
 def check_populations(registry: DatasetRegistry, release: PlainPopulations) -> None:
-    dataset = release.dataset
-    count = _count_populations(authorize_populations(registry, dataset, release.request))
+    dataset, content, table = release.dataset, release.content, get_table(release)
+    prepared, query = authorize_populations(registry, dataset, msgspec.structs.replace(release.request, table=table))
+    if query.table != table or not set(content.feature_names).issubset(query.features):
+        raise PolicyError(f"the policy no longer allows these {table}; repeat the request")
     if release.is_cell_column and not registry.get_rules(dataset.requests[0]).is_cell_column(dataset.label_column):
         raise PolicyError(f"the policy no longer lists column {dataset.label_column} in cell_columns")
-    if not populations.is_valid_content(release.content, len(release.request.features), count):
-        raise RejectionError("failed", "the populations do not fit their schema")
+    count = prepared.shared_metacell_count if table == "metacells" else _count_populations(prepared)
+    if not populations.is_valid_content(content, table, len(query.features), count):
+        raise RejectionError("failed", f"the {table} do not fit their schema")

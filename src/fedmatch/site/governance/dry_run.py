@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedmatch.arrays import Array, encode_arrays
 from fedmatch.atlas.alignment.site import RunAxes, summarize_dataset
-from fedmatch.atlas.populations import compute_populations
+from fedmatch.atlas.populations import compute_table
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError, PolicyError
 from fedmatch.links.table import index_genes, infer_species, normalize_gene_name
@@ -16,6 +16,7 @@ from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.model import SiteModel
 from fedmatch.method.site.rounds import Message
 from fedmatch.numerics.embedding import DIMENSION_COUNT
+from fedmatch.numerics.vectors import transform_rows
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.atlas import MAX_FEATURE_COUNT, PopulationRequest
@@ -26,7 +27,13 @@ from fedmatch.protocol.spec import MAX_LINK_COUNT, SIDES, Link, Parameters, Roun
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.releases.kinds import KINDS, validate_request
 from fedmatch.site.daemon.registry import DatasetRegistry
-from fedmatch.site.governance.atlas_releases import AtlasDataset, PlainPopulations, PlainSummary
+from fedmatch.site.governance.atlas_releases import (
+    PLAIN_TABLES,
+    AtlasDataset,
+    PlainSummary,
+    authorize_populations,
+    authorize_summary,
+)
 from fedmatch.site.governance.audit import AuditEntry
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.storage.catalog import ReportProgress, find_registration
@@ -79,20 +86,23 @@ def _run_rounds(
 
 def _simulate_atlas(
     egress: Egress,
+    registry: DatasetRegistry,
     atlas_dataset: AtlasDataset,
-    dataset: PreparedDataset,
     sender: DatasetSender,
     features: tuple[str, ...],
 ) -> None:
     """The audit entries hold only shapes and names, so the scores and the positions may be zeros."""
+    dataset, rules = authorize_summary(registry, atlas_dataset), registry.get_rules(atlas_dataset.requests[0])
     loadings = np.zeros((dataset.metacell_components.shape[1], DIMENSION_COUNT), np.float32)
     summary = summarize_dataset(dataset, [RunAxes(loadings[:, 0], loadings, np.zeros(1), np.zeros(0, int))], None)
     egress.authorize_message(PlainSummary(atlas_dataset, ReleaseContent(encode_arrays(summary)), None), _SERVER)
-    request = PopulationRequest("", atlas_dataset.name, features)
-    content = compute_populations(dataset, sender, summary["reference"], atlas_dataset.label_column, features)
-    egress.audit_populations(
-        PlainPopulations(atlas_dataset, content, request, _wrap_statement(request), False), _SERVER
-    )
+    is_requested = {"populations": True, "profiles": rules.atlas_profiles, "metacells": rules.atlas_metacells}
+    for table in filter(is_requested.get, PLAIN_TABLES):
+        request = PopulationRequest("", atlas_dataset.name, () if table == "profiles" else features, table)
+        _, query = authorize_populations(registry, atlas_dataset, request)
+        content = compute_table(dataset, sender, lambda rows: transform_rows(rows, loadings), query)
+        release = PLAIN_TABLES[table](atlas_dataset, content, request, _wrap_statement(request), False)
+        egress.audit_populations(release, _SERVER)
 
 
 def simulate_run(
@@ -107,7 +117,7 @@ def simulate_run(
 ) -> list[AuditEntry]:
     """Return the audit entries of a run that links every allowed feature, followed by those of `releases`.
 
-    `has_atlas` adds the alignment and the populations of an atlas of this one run, with the same labels and genes.
+    `has_atlas` adds the alignment and each allowed table of an atlas of this one run, with the same labels and genes.
     The dataset also stands in for the partner's. Raises `PolicyError` where the site would refuse.
     """
     site, log = read_identity(layout.directory).name, _MemoryLog()
@@ -160,7 +170,7 @@ def simulate_run(
                 layout, registration, dataset, report_progress, is_dry_run=True, is_cell_column=is_cell_column
             )
             features = names.get("genes", ()) if info.side == "rna" else features[:MAX_FEATURE_COUNT]
-            _simulate_atlas(egress, atlas_dataset, dataset, sender, features)
+            _simulate_atlas(egress, registry, atlas_dataset, sender, features)
     except RejectionError as error:
         raise PolicyError(f"the site would not take part: {error}") from error
     return log.entries

@@ -19,7 +19,13 @@ from fedmatch.protocol.versions import compute_digest
 from fedmatch.releases.interfaces import REFUSAL_CAUSES
 from fedmatch.releases.kinds import KINDS, validate_content
 from fedmatch.site.daemon.registry import DatasetRegistry
-from fedmatch.site.governance.atlas_releases import PlainPopulations, PlainSummary, check_populations, check_summary
+from fedmatch.site.governance.atlas_releases import (
+    PlainPopulations,
+    PlainSummary,
+    check_populations,
+    check_summary,
+    get_table,
+)
 from fedmatch.site.governance.audit import AuditEntry
 from fedmatch.site.governance.message_rules import PlainRelease, get_message_rule
 
@@ -155,8 +161,8 @@ class Egress:
         dataset, content, researcher = release.dataset, release.content, release.dataset.requests[0].researcher
         kind, recipient, names = "alignment", "shards", tuple[str, ...]()
         if isinstance(release, PlainPopulations):
-            kind, recipient = "populations", researcher
-            names = (*release.request.features, *filter(None, [dataset.label_column]), *content.label_names)
+            kind, recipient, column = get_table(release), researcher, filter(None, [dataset.label_column])
+            names = (*release.request.features, *column, *content.label_names, *content.feature_names)
         origin = {"atlas": dataset.atlas_name, "dataset": dataset.name}
         arrays = describe_arrays(view_arrays(content.arrays))
         data = msgspec.msgpack.encode(content)

@@ -6,7 +6,7 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.records import Signed
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.releases.kinds import KINDS
-from fedmatch.site.governance.atlas_releases import PlainPopulations, PlainSummary
+from fedmatch.site.governance.atlas_releases import PlainMetacells, PlainPopulations, PlainProfiles, PlainSummary
 
 AuditKind = Literal["arrays", "opening", "release", "refusal", "catalog", "alignment", "populations"]
 """What a message can hold that derives from a dataset. It selects the policy check and the audit entry."""
@@ -37,7 +37,7 @@ _PARTY_KEYS = ("datasets", "researchers", "partners")
 _FLOOR_KEYS = ("min_metacell_size", "min_metacell_donors")
 _LABEL_KEYS = KINDS["labels"].POLICY_KEYS
 _RELEASE_KEYS = tuple(key for kind in KINDS.values() for key in kind.POLICY_KEYS)
-_POPULATION_KEYS = ("atlas_populations", "released_genes", "linkable_features")
+_MAP_KEYS = (*_PARTY_KEYS, *_FLOOR_KEYS, *_LABEL_KEYS, "atlas_populations", "released_genes", "linkable_features")
 _ARRAYS = MessageRule(True, "arrays", (*_PARTY_KEYS, *_FLOOR_KEYS, "linkable_features"))
 _REFUSAL = MessageRule(True, "refusal")
 _CONTROL = MessageRule(True)
@@ -81,7 +81,9 @@ MESSAGE_RULES: dict[type, MessageRule] = {
     PlainSummary: MessageRule(True, "alignment", (*_PARTY_KEYS, *_FLOOR_KEYS, "atlas_embedding")),
     messages.AtlasSummary: _REQUEST,
     messages.ComputePopulations: _DATA_REQUEST,
-    PlainPopulations: MessageRule(True, "populations", (*_PARTY_KEYS, *_FLOOR_KEYS, *_LABEL_KEYS, *_POPULATION_KEYS)),
+    PlainPopulations: MessageRule(True, "populations", _MAP_KEYS),
+    PlainProfiles: MessageRule(True, "populations", (*_MAP_KEYS, "atlas_profiles")),
+    PlainMetacells: MessageRule(True, "populations", (*_MAP_KEYS, "atlas_metacells")),
     messages.Populations: _REQUEST,
     # Catalog, status, catch-up and membership.
     messages.Catalog: MessageRule(True, "catalog", ("datasets", "researchers", "linkable_features")),

@@ -62,6 +62,10 @@ atlas_embedding = false
 # Whether an atlas's researcher may get those populations: each one's position and share, its label in a column of
 # released_labels, and its means of released_genes and linkable markers.
 atlas_populations = false
+# Whether that researcher may also get the means of all of those genes and markers at once.
+atlas_profiles = false
+# Whether that researcher may get every shared meta-cell instead, as a partner does: its position, label and means.
+atlas_metacells = false
 
 # The fewest cells, and the fewest donors, of a meta-cell that leaves. `site prepare` applies both, so a dataset has to
 # be prepared again after one is raised. A donor floor above 1 needs `site prepare --donor-column`.
@@ -101,6 +105,8 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     released_marker_profiles: tuple[str, ...] = ()
     atlas_embedding: bool = False
     atlas_populations: bool = False
+    atlas_profiles: bool = False
+    atlas_metacells: bool = False
     min_metacell_size: Annotated[int, msgspec.Meta(ge=2)] = 10
     min_metacell_donors: Annotated[int, msgspec.Meta(ge=1)] = DEFAULT_MIN_DONOR_COUNT
     accept_inconclusive: bool = False
