@@ -29,7 +29,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Input | [Declared scales](input-declared-scales.md), [declared columns](input-declared-columns.md), [ordinary files](ordinary-files.md), [row numbers as names](positional-cell-names.md), [the size of the readers](input-size.md) |
 | Custody | [The cell store](cell-store.md), [the registry of persons](persons-registry.md), [their migration](store-migration.md), [who publishes an erasure](publication.md), [the table of messages](egress-table.md) |
 | Matching | [Mixing within a lineage](prepare-lineage-mixing.md), [traces of a lineage](lineage-traces.md), [conflicting links](conflicting-links.md), [types and regions](filter-kinds.md) |
-| Results | [The quality of genes](gene-quality.md), [label scores](label-scores.md) |
+| Results | [The quality of genes](gene-quality.md), [label scores](label-scores.md), [profiles and the kinds of release](release-profiles.md), [level factors](release-levels.md) |
 | Replication | [What a status may report](status-quorum.md), [the ledger's total](ledger-total.md) |
 | Atlas | [Design](atlas-design.md), [consensus](atlas-consensus.md), [embedding](atlas-embedding.md) |
 | Speed | [Where the time goes](where-the-time-goes.md) |

@@ -84,6 +84,4 @@ cores. Its alignment has therefore not run at that size. It showed two costs:
 
 | Part | Files | Release and policy key |
 |---|---|---|
-| One module for a kind of release; gene and marker profiles | `releases/`, `protocol/releases.py`, `cli/run.py`. It needs no atlas code | To the partner: `released_gene_profiles`, `released_marker_profiles` |
 | Tables of labels and agreement by meta-cell. The report has them only by population | A further request beside `PopulationRequest`, in `site/daemon/atlas_releases.py` | To the researcher: `atlas_tables`. They show a partner's labels, so the partner's policy has to consent too, in its label transfer |
-| Meta-cells instead of populations | `atlas/populations.py` | To the researcher: `atlas_metacells` |

@@ -1,5 +1,6 @@
 """Releases: values that one site of a succeeded run sends to the other. `fedmatch.releases.kinds` lists the kinds."""
 
+import re
 from typing import Annotated
 
 import msgspec
@@ -63,6 +64,11 @@ def create_release_request(
         return msgspec.convert(fields, ReleaseRequest)
     except msgspec.ValidationError as error:
         raise InputError(f"invalid release request: {error}") from error
+
+
+def is_unknown_kind_error(reply: bytes) -> bool:
+    """Return whether `reply` is the error of a server of release 0.4.0, which decodes only two kinds."""
+    return re.search(rb"Invalid enum value '\w+' - at `\$\.kind`", reply) is not None
 
 
 def decode_release_request(signed_release: Signed) -> ReleaseRequest:

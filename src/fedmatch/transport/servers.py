@@ -17,7 +17,8 @@ import msgspec
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.pki.credentials import load_credentials
 from fedmatch.protocol import api
-from fedmatch.protocol.messages import Membership, Message
+from fedmatch.protocol.messages import Membership, Message, describe_upgrade
+from fedmatch.protocol.releases import is_unknown_kind_error
 from fedmatch.transport.config import ServerAddress, load_node_config
 from fedmatch.transport.https import ServerEndpoint
 from fedmatch.transport.membership import MembershipStore
@@ -126,6 +127,8 @@ class ServerPool:
             raise UnavailableError("the consortium's servers have changed")
         if status == api.UNCONFIRMED_ABSENCE_STATUS_CODE:
             raise UnavailableError(text := data.decode(errors="replace")) from NotFoundError(text)
+        if status == 400 and is_unknown_kind_error(data):
+            raise UnavailableError(describe_upgrade(f"server {server}"))
         if status != 200:
             error_type = _ERROR_TYPES.get(status, UnavailableError if status >= 500 else InputError)
             raise error_type(data.decode(errors="replace"))

@@ -8,8 +8,9 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import MAX_SHIFTED_BACKGROUND, PooledFeatures
+from fedmatch.datasets.preparation.blocks import Block, map_blocks
 from fedmatch.datasets.preparation.noise import DonorNoise, add_capped_value
-from fedmatch.datasets.preparation.normalization import get_normalization, read_normalized_blocks
+from fedmatch.datasets.preparation.normalization import get_normalization, normalize_block
 from fedmatch.datasets.preparation.pooling import Membership, Pooler, PoolMeans, create_membership
 from fedmatch.datasets.preparation.pools import Totals, add_value, create_totals
 from fedmatch.datasets.preparation.transposition import Column, ColumnFile, generate_column_files
@@ -42,26 +43,36 @@ def _add_capped_column(values: Array, members: Array, caps: Array, sums: Array) 
             add_capped_value(sums, members[entry, 1], 0, values[entry], caps[np.uint32(members[entry, 0])])
 
 
-def _read_membership(dataset: PreparedDataset, donors: Array | None) -> Membership:
+def _find_counted_rows(dataset: PreparedDataset) -> tuple[Array, Array]:
+    """Return the ascending input rows without the duplicates, and the index of each among them in stored order."""
+    rows = dataset.cell_order[:] if dataset.is_duplicate is None else dataset.cell_order[:][~dataset.is_duplicate[:]]
+    sorted_rows, order = np.unique(rows, return_inverse=True)
+    return sorted_rows, order
+
+
+def _read_membership(dataset: PreparedDataset, rows: Array, order: Array, donors: Array | None) -> Membership:
     noise = None
     if dataset.metacell_clusters is not None and donors is not None:
         clusters = dataset.metacell_clusters[:]
         noise = DonorNoise(dataset.noise_secret, dataset.donor_names, dataset.feature_names, clusters, donors)
-    return create_membership(
-        dataset.find_contributing_metacells(),
-        dataset.cell_order[:],
-        donors,
-        dataset.floors.min_donor_count,
+    metacells, neighbors = (
+        dataset.find_contributing_metacells()[rows],
         dataset.neighbors[: dataset.shared_metacell_count],
-        noise,
-    )._replace(has_strict_floors=dataset.has_strict_floors)
+    )
+    membership = create_membership(metacells, order, donors, dataset.floors.min_donor_count, neighbors, noise)
+    return membership._replace(has_strict_floors=dataset.has_strict_floors)
 
 
 class _ColumnPooler:
+    """Pools columns that have an element for each of `input_rows`."""
+
     def __init__(self, dataset: PreparedDataset, feature_names: tuple[str, ...]) -> None:
         self._is_scaled, self._is_identity = dataset.value_scale == "scaled", get_normalization(dataset).is_identity
-        donors = None if dataset.cell_donors is None else dataset.restore_input_order(dataset.cell_donors[:])
-        membership = _read_membership(dataset, donors)
+        self.input_rows, order = _find_counted_rows(dataset)
+        donors = None
+        if dataset.cell_donors is not None:
+            donors = dataset.restore_input_order(dataset.cell_donors[:])[self.input_rows]
+        membership = _read_membership(dataset, self.input_rows, order, donors)
         self._pooler, is_shared = Pooler(membership), membership.metacells >= 0
         strata = self._pooler.strata.indices if self._pooler.strata else membership.groups
         self._cells = np.stack([membership.metacells, strata], axis=1, dtype=np.int32)
@@ -122,12 +133,21 @@ def map_pooled_features(
 ) -> Iterator[_Result]:
     """Yield `function` of each of the distinct features. Their values are what `linkable_values` would hold."""
     pooler = _ColumnPooler(dataset, source.feature_names)
-    read_blocks = partial(read_normalized_blocks, source, get_normalization(dataset), workers=workers)
+    normalization, input_rows = get_normalization(dataset), pooler.input_rows
+
+    def normalize_rows(indices: Array, rows: slice, block: Block) -> tuple[slice, Block]:
+        counted = slice(*np.searchsorted(input_rows, np.array([rows.start, rows.stop], input_rows.dtype)).tolist())
+        if counted.stop - counted.start < block.row_count:
+            block = block.take_rows(input_rows[counted] - np.int64(rows.start))
+        return counted, normalize_block(block, normalization, indices)
+
+    def read_blocks(indices: Array) -> Iterator[tuple[slice, Block]]:
+        return map_blocks(source, partial(normalize_rows, indices), workers, "Reading features")
 
     def map_feature(columns: ColumnFile, start: int, index: int) -> _Result:
         return function(pooler.pool_column(columns.read_column(index), int(feature_indices[start + index])))
 
-    for start, columns in generate_column_files(read_blocks, feature_indices, source.cell_count, dataset.directory):
+    for start, columns in generate_column_files(read_blocks, feature_indices, len(input_rows), dataset.directory):
         yield from workers.map_items(
             partial(map_feature, columns, start), range(columns.feature_count), "Pooling features"
         )
