@@ -83,8 +83,8 @@ def prepare_site(arguments, item):
     for variant in arguments.variants:
         sampling._MIN_SAMPLE_SIZE = 0
         sampling._SAMPLED_CELLS_PER_FLOOR = 10**6 if variant in ("full", "all") else int(variant) / 10
-        model.denoise_cells = lambda *items, is_exhaustive, variant=variant: denoising.denoise_cells(
-            *items, is_exhaustive=variant == "full"
+        model.denoise_cells = lambda *items, is_exact, variant=variant: denoising.denoise_cells(
+            *items, is_exact=variant == "full"
         )
         if not (directory := arguments.directory / f"{name}-{seed}-{side}-{variant}").exists():
             prepare.prepare_dataset(

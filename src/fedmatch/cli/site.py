@@ -19,7 +19,7 @@ from fedmatch.cli.progress import show_progress, warn_if_stalled
 from fedmatch.cli.successors import apply_declarations
 from fedmatch.errors import InputError, PolicyError
 from fedmatch.protocol.spec import Side
-from fedmatch.system import count_cores
+from fedmatch.system import configure_allocator, count_cores
 
 if TYPE_CHECKING:
     from fedmatch.datasets.prepared import PreparedDataset
@@ -93,7 +93,8 @@ def prepare_file(
         Path | None, typer.Option("--links", help="CSV whose genes stay linkable, besides those of the built-in table.")
     ] = None,
     thread_count: Annotated[
-        int | None, typer.Option("--threads", min=1, help="At most 8 are used. Default: one per core.")
+        int | None,
+        typer.Option("--threads", min=1, help="Default: one per core. Each needs 512 MiB of the machine's memory."),
     ] = None,
 ) -> None:
     """Import files, and reduce them to meta-cells that meet the policy's floors. The policy decides about publishing.
@@ -112,6 +113,7 @@ def prepare_file(
     from fedmatch.site.storage.catalog import find_registration
     from fedmatch.site.storage.datasets import open_dataset
 
+    configure_allocator()
     layout = load_migrated_layout(directory)
     registry = read_registry(layout)
     if not (reassigns_donors and registry.is_outdated):  # Such a site catches up only after this command.

@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.kernels import compile_borrowing, compile_kernel
 
 MIN_SCALE = 1e-12
 
@@ -85,7 +85,7 @@ def normalize_rows(values: Array) -> Array:
     return divide_safely(values, compute_norms(values)[:, None])
 
 
-@compile_kernel
+@compile_borrowing
 def add_product(left: Array, right: Array, product: Array) -> None:
     """Add `left @ right` to `product`; all are C-ordered float32. Four terms at a time save loads and stores."""
     inner_count = len(right)

@@ -103,3 +103,18 @@ def test_partition_keeps_the_floor_on_degenerate_points(seed):
     assert sorted(partition.order) == list(range(cell_count))
     assert len(partition.offsets) == metacell_count + 1
     assert np.diff(partition.offsets).min() >= min_size
+
+
+def test_denoising_keeps_a_type_apart_that_is_too_rare_for_a_landmark(monkeypatch):
+    monkeypatch.setattr("fedmatch.datasets.preparation.denoising._MAX_SMOOTHED_CELLS", 2000)
+    monkeypatch.setattr("fedmatch.datasets.preparation.denoising._LANDMARK_COUNT", 64)
+    generator, is_rare = np.random.default_rng(0), np.arange(30_000) % 500 == 499
+    points = generator.normal(size=(len(is_rare), 40))
+    points[is_rare, :4] += 4
+    points, penalty = (points * 1000).astype(np.int16), DonorPenalty(0.0, np.zeros(len(points), np.int32))
+
+    def measure_separation(is_exact):
+        denoised, _ = denoise_cells(points, np.eye(40), penalty, Workers(), is_exact=is_exact)
+        return (denoised[is_rare, :4].mean() - denoised[~is_rare, :4].mean()) / 4000
+
+    assert measure_separation(False) > 1.5 * measure_separation(True)

@@ -2,8 +2,9 @@ import numpy as np
 import pytest
 
 from fedmatch.datasets.floors import Floors, meets_floors
-from fedmatch.datasets.preparation.metacells import build_metacells
+from fedmatch.datasets.preparation.metacells import build_graph, build_metacells
 from fedmatch.datasets.preparation.mixing import find_regions
+from fedmatch.datasets.preparation.rules import Rules
 from fedmatch.datasets.preparation.workers import Workers
 from tests.datasets.preparation.fixtures import compute_purity, generate_counts, get_members, prepare_file, write_matrix
 
@@ -28,7 +29,8 @@ def test_every_shared_metacell_meets_the_floors(seed):
     points = (generator.normal(size=(6, 8))[types] * 3000 + generator.normal(size=(3000, 8)) * 500).astype(np.int16)
     regions, is_mixed = find_regions(points, donors, max_count, floors, Workers(2)), np.zeros(3000, bool)
     grouping = build_metacells(points, donors, regions, is_mixed, max_count, floors, Workers(2))
-    (order, offsets), neighbors, shared_count = grouping
+    (order, offsets), shared_count = grouping
+    neighbors = build_graph(grouping, points, points, Rules.CURRENT, Workers())
     assert sorted(order) == list(range(3000))
     assert np.diff(offsets).min() >= floors.min_cell_count
     assert neighbors.shape == (len(offsets) - 1, 15)

@@ -14,9 +14,8 @@ from fedmatch.datasets.preparation.checkpoints import Checkpoints
 from fedmatch.datasets.preparation.components import project_block
 from fedmatch.datasets.preparation.denoising import whiten_components
 from fedmatch.datasets.preparation.donors import subtract_offsets
-from fedmatch.datasets.preparation.metacells import measure_distances
 from fedmatch.datasets.preparation.model import Embedding
-from fedmatch.datasets.preparation.nearest import KeyIndex
+from fedmatch.datasets.preparation.nearest import KeyIndex, measure_distances
 from fedmatch.datasets.preparation.sampling import EMPTY_HASH, Sampling
 from fedmatch.datasets.preparation.scan import hash_rows
 from fedmatch.datasets.preparation.stored_order import Column, Run, write_run

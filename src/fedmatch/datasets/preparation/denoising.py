@@ -9,14 +9,15 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.blocks import split_range
 from fedmatch.datasets.preparation.graph import (
     NEIGHBOR_COUNT,
+    TILE_SIZE,
     DonorPenalty,
     find_nearest_keys,
     find_neighbors,
 )
-from fedmatch.datasets.preparation.nearest import KeyIndex
+from fedmatch.datasets.preparation.nearest import KeyIndex, measure_distances
 from fedmatch.datasets.preparation.partition import compute_centroids, partition_cells
 from fedmatch.datasets.preparation.workers import Workers
-from fedmatch.numerics.kernels import compile_borrowing, compile_kernel
+from fedmatch.numerics.kernels import compile_borrowing
 from fedmatch.numerics.linear_algebra import decompose_symmetric, multiply_matrices
 from fedmatch.numerics.vectors import transform_rows
 
@@ -29,7 +30,9 @@ _MAX_SHARD_CELLS = 20_480
 _MAX_SMOOTHED_CELLS = 4 * _MAX_SHARD_CELLS
 _LANDMARK_COUNT = 2048
 _NEAREST_LANDMARK_COUNT = 6
-_CENTER_COUNT, _LISTING_COUNT = 64, 4
+_SEARCHED_TILE_COUNT = 12
+_MAX_OUTLIER_CANDIDATES, _OUTLIER_SHARE, _OUTLIERS_PER_LANDMARK = 500_000, 0.02, 20
+_CENTER_COUNT, _LISTING_COUNT = 112, 8
 _CELLS_PER_CHUNK, _CELLS_PER_PRODUCT = 8192, 2048
 _STAGE = "Denoising"
 
@@ -45,7 +48,7 @@ def fit_whitening(components: Array, workers: Workers) -> Array:
     return axes * (eighth_roots * eighth_roots * eighth_roots)
 
 
-@compile_kernel
+@compile_borrowing
 def _add_adjacent_rows(points: Array, neighbors: Array, sums: Array) -> None:
     """Add each end of every edge to the sum of the other end."""
     for row in range(len(points)):
@@ -57,10 +60,25 @@ def _add_adjacent_rows(points: Array, neighbors: Array, sums: Array) -> None:
                 sums[neighbor, column] += points[row, column]
 
 
-def _smooth_points(points: Array, penalty: DonorPenalty, workers: Workers) -> Array:
+def _find_shard_neighbors(points: Array, penalty: DonorPenalty, workers: Workers, is_exact: bool) -> Array:
+    if is_exact:
+        return find_neighbors(points.astype(np.float32), workers, penalty=penalty)
+    order = partition_cells(points, max(2 * len(points) // TILE_SIZE, 1), TILE_SIZE // 4, workers).order
+    neighbors = np.empty((len(points), NEIGHBOR_COUNT), np.int32)
+    neighbors[order] = order[
+        find_neighbors(
+            points[order].astype(np.float32),
+            workers,
+            searched_tile_count=_SEARCHED_TILE_COUNT,
+            penalty=penalty.take_rows(order),
+        )
+    ]
+    return neighbors
+
+
+def _smooth_points(points: Array, neighbors: Array) -> Array:
     """Return the int16 `points` after smoothing on their symmetrised neighbour graph."""
     values = points.astype(np.float32)
-    neighbors = find_neighbors(values, workers, penalty=penalty)
     degrees = NEIGHBOR_COUNT + np.bincount(neighbors.ravel(), minlength=len(points))
     weights = (_NEIGHBOR_WEIGHT / degrees[:, None]).astype(np.float32)
     for _ in range(_SMOOTHING_STEP_COUNT):
@@ -70,12 +88,16 @@ def _smooth_points(points: Array, penalty: DonorPenalty, workers: Workers) -> Ar
     return np.rint(values).astype(np.int16)
 
 
-def _smooth_shards(points: Array, penalty: DonorPenalty, workers: Workers, stage: str | None) -> Array:
+def _smooth_shards(
+    points: Array, penalty: DonorPenalty, workers: Workers, is_exact: bool, stage: str | None = None
+) -> Array:
     """Smooth representative shards of `points` independently, so that the cost is linear."""
     shards = np.array_split(np.arange(len(points)), -(-len(points) // _MAX_SHARD_CELLS))
 
     def smooth_shard(rows: Array) -> Array:
-        return _smooth_points(points[rows], penalty.take_rows(rows), workers.divide_threads(len(shards)))
+        shard_workers = workers.divide_threads(len(shards))
+        neighbors = _find_shard_neighbors(points[rows], penalty.take_rows(rows), shard_workers, is_exact)
+        return _smooth_points(points[rows], neighbors)
 
     return np.concatenate(list(workers.map_items(smooth_shard, shards, stage)))
 
@@ -91,18 +113,37 @@ def _move_to_targets(points: Array, nearest: Array, targets: Array) -> None:
 
 
 class Landmarks:
-    """The centroids of groups of a smoothed sample of the int16 `points`."""
+    """The centroids of groups of smoothed cells. With `is_exact` they are those of releases up to 0.4.0."""
 
-    def __init__(self, points: Array, penalty: DonorPenalty, workers: Workers, is_exhaustive: bool) -> None:
-        sample = np.arange(_MAX_SMOOTHED_CELLS)
-        smoothed = _smooth_shards(points[sample], penalty.take_rows(sample), workers, None)
-        partition = partition_cells(smoothed, _LANDMARK_COUNT, len(sample) // (4 * _LANDMARK_COUNT), workers)
-        self._keys, self._index = compute_centroids(points, partition).astype(np.float32), None
-        weight = _NEIGHBOR_WEIGHT / _NEAREST_LANDMARK_COUNT
-        self._targets = (compute_centroids(smoothed, partition) * weight).astype(np.float32)
-        if not is_exhaustive:
-            keys = np.rint(self._keys).astype(np.int16)
-            self._index = KeyIndex(keys, _CENTER_COUNT, _LISTING_COUNT, _NEAREST_LANDMARK_COUNT)
+    def __init__(self, points: Array, penalty: DonorPenalty, workers: Workers, is_exact: bool) -> None:
+        def group_rows(rows: Array, count: int) -> tuple[Array, Array]:
+            smoothed = _smooth_shards(members := points[rows], penalty.take_rows(rows), workers, is_exact)
+            partition = partition_cells(smoothed, count, len(rows) // (4 * count), workers)
+            targets = compute_centroids(smoothed, partition) * (_NEIGHBOR_WEIGHT / _NEAREST_LANDMARK_COUNT)
+            return compute_centroids(members, partition).astype(np.float32), targets.astype(np.float32)
+
+        self._keys, self._targets = group_rows(np.arange(_MAX_SMOOTHED_CELLS), _LANDMARK_COUNT)
+        self._index = None
+        if not is_exact:
+            # A type with too few of those cells for a landmark of its own would be moved into another type.
+            rows = self._find_outliers(points[:_MAX_OUTLIER_CANDIDATES], workers)
+            keys, targets = group_rows(rows, len(rows) // _OUTLIERS_PER_LANDMARK)
+            self._keys, self._targets = np.vstack([self._keys, keys]), np.vstack([self._targets, targets])
+            self._index = self._create_index(_LISTING_COUNT)
+
+    def _create_index(self, listing_count: int) -> KeyIndex:
+        return KeyIndex(np.rint(self._keys).astype(np.int16), _CENTER_COUNT, listing_count, _NEAREST_LANDMARK_COUNT)
+
+    def _find_outliers(self, points: Array, workers: Workers) -> Array:
+        """Return the ascending rows that are farthest from their nearest landmark."""
+        index, keys = self._create_index(_LISTING_COUNT // 2), np.rint(self._keys).astype(np.int16)
+
+        def measure_rows(rows: slice) -> Array:
+            return measure_distances(points, np.r_[rows], keys, index.find_keys(points[rows], 1)[:, 0].copy())
+
+        distances = np.concatenate(list(workers.map_items(measure_rows, split_range(len(points), _CELLS_PER_CHUNK))))
+        count = max(int(_OUTLIER_SHARE * len(points)), 2 * _OUTLIERS_PER_LANDMARK)
+        return np.sort(np.argsort(-distances, kind="stable")[:count])
 
     def shrink_points(self, points: Array) -> None:
         """Move each of `points` in place towards its nearest landmarks."""
@@ -123,19 +164,18 @@ def whiten_components(components: Array, whitening: Array) -> Array:
 
 
 def denoise_cells(
-    components: Array, whitening: Array, penalty: DonorPenalty, workers: Workers, *, is_exhaustive: bool = False
+    components: Array, whitening: Array, penalty: DonorPenalty, workers: Workers, *, is_exact: bool = False
 ) -> tuple[Array, Landmarks | None]:
     """Return the denoised result of `whiten_components`, and the landmarks if there are enough cells to need them.
 
     The rows of `components` are in pseudorandom order.
-    With `is_exhaustive`, every landmark is compared with every cell, as releases up to 0.4.0 did.
     """
-    chunks = split_range(len(components), _CELLS_PER_CHUNK)
+    chunks = split_range(len(components), _CELLS_PER_CHUNK * (1 if is_exact else 4))
     points = np.concatenate(
         list(workers.map_items(lambda rows: whiten_components(components[rows], whitening), chunks))
     )
     if len(points) <= _MAX_SMOOTHED_CELLS:
-        return _smooth_shards(points, penalty, workers, _STAGE), None
-    landmarks = Landmarks(points, penalty, workers, is_exhaustive)
+        return _smooth_shards(points, penalty, workers, True, _STAGE), None
+    landmarks = Landmarks(points, penalty, workers, is_exact)
     workers.run_items(lambda rows: landmarks.shrink_points(points[rows]), chunks, _STAGE)
     return points, landmarks

@@ -21,6 +21,7 @@ from fedmatch.datasets.preparation.lineages import (
 )
 from fedmatch.datasets.preparation.metacells import (
     Metacells,
+    build_graph,
     build_metacells,
     group_all_cells,
     regroup_metacells,
@@ -61,6 +62,7 @@ class Fit(NamedTuple):
 
 class _Grouping(NamedTuple):
     metacells: Metacells
+    neighbors: Array
     plan: LineagePlan
     embedding: Embedding
     components: Array
@@ -74,7 +76,10 @@ def _group_cells(sample: Sample, options: PrepareOptions, rules: Rules, workers:
         sample, np.arange(len(donors)), plan.cell_groups, options, rules, workers
     )
     if floors.min_donor_count == 1:
-        return _Grouping(group_all_cells(points, max_count, floors, workers), plan, embedding, components, points)
+        metacells = group_all_cells(points, max_count, floors, workers)
+        return _Grouping(
+            metacells, build_graph(metacells, points, points, rules, workers), plan, embedding, components, points
+        )
     regions = find_regions(points, donors, max_count, floors, workers)
     if rules == Rules.CURRENT and not regions.metacell_counts.all():
         row_regions = Partition(sample.distinct.rows[regions.partition.order], regions.partition.offsets)
@@ -83,7 +88,7 @@ def _group_cells(sample: Sample, options: PrepareOptions, rules: Rules, workers:
             sample.source, options, sample.value_scale, normalization, backgrounds, row_regions, workers
         )
         regions, plan = plan_lineages(points, donors, regions, calls, options)
-    is_mixed = plan.cell_groups >= 0
+    is_mixed, shared_points = plan.cell_groups >= 0, points
     try:
         metacells = build_metacells(points, donors, regions, is_mixed, max_count, floors, workers)
     except InputError as error:
@@ -98,8 +103,8 @@ def _group_cells(sample: Sample, options: PrepareOptions, rules: Rules, workers:
             sample, np.sort(shared.order), plan.cell_groups, options, rules, workers
         )
         metacells = regroup_metacells(shared, shared_points, points, donors, is_mixed, max_count, floors, workers)
-        points = shared_points
-    return _Grouping(metacells, plan, embedding, components, points)
+    neighbors = build_graph(metacells, shared_points, points, rules, workers)
+    return _Grouping(metacells, neighbors, plan, embedding, components, shared_points)
 
 
 def _average_features(
@@ -161,8 +166,9 @@ def fit_sample(
     workers: Workers,
 ) -> Fit:
     source, floors, has_strict_floors = sample.source, options.floors, rules.has_strict_floors(options)
-    grouping, plan, embedding, components, points = _group_cells(sample, options, rules, workers)
-    partition, neighbors, shared_count = grouping
+    (partition, shared_count), neighbors, plan, embedding, components, points = _group_cells(
+        sample, options, rules, workers
+    )
     denoised_centroids = np.rint(compute_centroids(points, partition)).astype(np.int16)
     model, sizes = embedding.model, np.diff(partition.offsets)[:shared_count]
     centroids, groups = compute_centroids(components, partition), _find_metacell_groups(partition, plan.cell_groups)

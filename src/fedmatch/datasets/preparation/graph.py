@@ -8,7 +8,7 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.blocks import split_range
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.numerics.blas import limit_blas_threads
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.kernels import compile_borrowing
 from fedmatch.numerics.linear_algebra import sum_rows
 
 NEIGHBOR_COUNT = 15
@@ -40,7 +40,7 @@ class _Rows(NamedTuple):
     half_norms: Array
 
 
-@compile_kernel
+@compile_borrowing
 def _insert_candidates(
     dots: Array, queries: _Rows, keys: _Rows, donor_weight: float, distances: Array, neighbors: Array
 ) -> None:

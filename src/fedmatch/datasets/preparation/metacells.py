@@ -9,15 +9,16 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.floors import Floors, meets_floors
 from fedmatch.datasets.options import MIN_METACELL_COUNT
 from fedmatch.datasets.preparation.blocks import compute_offsets
-from fedmatch.datasets.preparation.graph import find_nearest_keys, find_neighbors
+from fedmatch.datasets.preparation.graph import TILE_SIZE, find_nearest_keys, find_neighbors
 from fedmatch.datasets.preparation.mixing import Regions, mix_donors
+from fedmatch.datasets.preparation.nearest import measure_distances
 from fedmatch.datasets.preparation.partition import Partition, compute_centroids, partition_cells, refine_partition
+from fedmatch.datasets.preparation.rules import Rules
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.errors import InputError
-from fedmatch.numerics.kernels import compile_borrowing
 
-_SEARCHED_TILE_COUNT = 64
-"""Makes the graph exact up to 16,384 meta-cells."""
+_EXACT_TILE_COUNT, _SEARCHED_TILE_COUNT = 64, 32
+"""The graph is exact up to 16,384 meta-cells. Releases up to 0.4.0 searched that many also in a larger one."""
 _MIN_STRAY_DISTANCE = 8
 """A stray's squared distance to its own centroid is at least this multiple of the median one."""
 _STRAY_FACTOR = 4
@@ -27,7 +28,6 @@ _STAGE = "Partitioning"
 
 class Metacells(NamedTuple):
     partition: Partition
-    neighbors: Array
     shared_count: int
 
 
@@ -61,9 +61,9 @@ def _remove_nearest_metacell(points: Array, partition: Partition, row: int) -> P
 
 
 def _complete_metacells(
-    shared: Partition, points: Array, local_points: Array, max_count: int, floors: Floors, workers: Workers
+    shared: Partition, points: Array, max_count: int, floors: Floors, workers: Workers
 ) -> Metacells:
-    """Group the rows that `shared` omits by their `local_points`, and build the graph on `points`."""
+    """Group the rows that `shared` omits by their `points`."""
     shared_count, local_rows = len(shared.offsets) - 1, _find_omitted_rows(shared, len(points))
     if shared_count < MIN_METACELL_COUNT:
         raise InputError(
@@ -71,25 +71,35 @@ def _complete_metacells(
             f"min_metacell_donors={floors.min_donor_count} with no donor dominating, and {MIN_METACELL_COUNT} are "
             "required"
         )
-    search_graph = partial(find_neighbors, workers=workers, searched_tile_count=_SEARCHED_TILE_COUNT)
-    neighbors = search_graph(compute_centroids(points, shared), stage="Building the graph")
     if len(local_rows) == 0:
-        return Metacells(shared, neighbors, shared_count)
+        return Metacells(shared, shared_count)
     local_count = max(1, min(len(local_rows) * max_count // len(points), len(local_rows) // floors.min_cell_count))
-    local = _group_cells(local_points[local_rows], local_count, floors.min_cell_count, workers)
+    local = _group_cells(points[local_rows], local_count, floors.min_cell_count, workers)
     partition = Partition(
         np.concatenate([shared.order, local_rows[local.order]]),
         np.concatenate([shared.offsets, shared.offsets[-1] + local.offsets[1:]]),
     )
-    local_neighbors = search_graph(compute_centroids(local_points, partition), first_row=shared_count)
-    return Metacells(partition, np.concatenate([neighbors, local_neighbors]), shared_count)
+    return Metacells(partition, shared_count)
+
+
+def build_graph(metacells: Metacells, points: Array, local_points: Array, rules: Rules, workers: Workers) -> Array:
+    """Return the shared meta-cells' neighbours among each other, and by `local_points` those of the local ones."""
+    partition, shared_count = metacells
+    is_small = shared_count <= _EXACT_TILE_COUNT * TILE_SIZE
+    tile_count = _EXACT_TILE_COUNT if is_small or rules < Rules.CURRENT else _SEARCHED_TILE_COUNT
+    search_graph = partial(find_neighbors, workers=workers, searched_tile_count=tile_count)
+    shared = Partition(partition.order, partition.offsets[: shared_count + 1])
+    neighbors = search_graph(compute_centroids(points, shared), stage="Building the graph")
+    if shared_count == len(partition.offsets) - 1:
+        return neighbors
+    return np.concatenate([neighbors, search_graph(compute_centroids(local_points, partition), first_row=shared_count)])
 
 
 def group_all_cells(points: Array, max_count: int, floors: Floors, workers: Workers) -> Metacells:
     """Group the rows of `points` into up to `max_count` shared meta-cells, without a donor floor."""
     count = min(max_count, len(points) // floors.min_cell_count)
     shared = _group_cells(points, count, floors.min_cell_count, workers, _STAGE)
-    return _complete_metacells(shared, points, points, max_count, floors, workers)
+    return _complete_metacells(shared, points, max_count, floors, workers)
 
 
 def build_metacells(
@@ -100,7 +110,7 @@ def build_metacells(
     _refine_shared_cells(points, shared, donors, is_mixed, floors, workers)
     if 0 < len(points) - len(shared.order) < floors.min_cell_count:
         shared = _remove_nearest_metacell(points, shared, _find_omitted_rows(shared, len(points))[0])
-    return _complete_metacells(shared, points, points, max_count, floors, workers)
+    return _complete_metacells(shared, points, max_count, floors, workers)
 
 
 def regroup_metacells(
@@ -115,24 +125,7 @@ def regroup_metacells(
 ) -> Metacells:
     """Refine `shared` on `points`, which were fitted without the local cells. Those keep their `local_points`."""
     _refine_shared_cells(points, shared, donors, is_mixed, floors, workers)
-    return _complete_metacells(shared, points, local_points, max_count, floors, workers)
-
-
-@compile_borrowing
-def _add_squared_differences(points: Array, rows: Array, centroids: Array, indices: Array, sums: Array) -> None:
-    for index in range(len(sums)):
-        total = 0
-        for column in range(points.shape[1]):
-            difference = np.int64(points[rows[index], column]) - centroids[indices[index], column]
-            total += difference * difference
-        sums[index] = total
-
-
-def measure_distances(points: Array, rows: Array, centroids: Array, indices: Array) -> Array:
-    """Return the exact squared distance of each `points[rows[i]]` to `centroids[indices[i]]`; both are int16."""
-    distances = np.empty(len(rows), np.int64)
-    _add_squared_differences(points, rows, centroids, indices, distances)
-    return distances
+    return _complete_metacells(shared, local_points, max_count, floors, workers)
 
 
 def remove_strays(points: Array, metacells: Metacells, donors: Array, floors: Floors, is_strict: bool) -> Partition:
@@ -140,7 +133,7 @@ def remove_strays(points: Array, metacells: Metacells, donors: Array, floors: Fl
 
     With `is_strict`, also drop those that have enough donors only with distant cells, which are of another population.
     """
-    partition, _, shared_count = metacells
+    partition, shared_count = metacells
     if shared_count == len(partition.offsets) - 1:
         return partition
     owners, centroids = (

@@ -45,7 +45,10 @@ def _select_highest(scores: Array, packed: Array, columns: Array) -> None:
 def _find_nearest(vectors: Array, key_columns: Array, count: int) -> Array:
     nearest, packed = np.empty((len(vectors), count), np.int32), np.empty(key_columns.shape[1], np.int64)
     for rows in split_range(len(vectors), _SCORES_PER_PRODUCT // len(packed) + 1):
-        _select_highest(vectors[rows] @ key_columns, packed, nearest[rows])
+        if count == 1:
+            nearest[rows, 0] = (vectors[rows] @ key_columns).argmax(axis=1)
+        else:
+            _select_highest(vectors[rows] @ key_columns, packed, nearest[rows])
     return nearest
 
 
@@ -89,3 +92,20 @@ class KeyIndex:
             columns = _find_nearest(vectors.take(rows, axis=0), self._list_columns[center], count)
             nearest[rows] = self._lists[center][columns]
         return nearest
+
+
+@compile_borrowing
+def _add_squared_differences(points: Array, rows: Array, centroids: Array, indices: Array, sums: Array) -> None:
+    for index in range(len(sums)):
+        total = 0
+        for column in range(points.shape[1]):
+            difference = np.int64(points[rows[index], column]) - centroids[indices[index], column]
+            total += difference * difference
+        sums[index] = total
+
+
+def measure_distances(points: Array, rows: Array, centroids: Array, indices: Array) -> Array:
+    """Return the exact squared distance of each `points[rows[i]]` to `centroids[indices[i]]`; both are int16."""
+    distances = np.empty(len(rows), np.int64)
+    _add_squared_differences(points, rows, centroids, indices, distances)
+    return distances

@@ -15,7 +15,7 @@ from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource, ValueScale
 from fedmatch.numerics.elementary import apply_signed_log1p, compute_exponential
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.kernels import compile_borrowing, compile_kernel
 from fedmatch.numerics.linear_algebra import sum_rows
 from fedmatch.numerics.vectors import average_columns, compute_deviations, compute_mean
 from fedmatch.protocol.spec import Side
@@ -104,9 +104,9 @@ def _subtract_baselines(block: Block, normalization: Normalization) -> Block:
     return compress_matrix(np.maximum(values, 0, out=values))
 
 
-@compile_kernel
+@compile_borrowing
 def _scale_entries(block: Block, normalization: Normalization, columns: Array, output: Block) -> None:
-    count = 0
+    count = np.uint64(0)
     for row in range(len(block.offsets) - 1):
         features = block.features[block.offsets[row] : block.offsets[row + 1]]
         values = block.values[block.offsets[row] : block.offsets[row + 1]]
@@ -123,7 +123,7 @@ def _scale_entries(block: Block, normalization: Normalization, columns: Array, o
             feature = np.uint32(features[entry])
             output.features[count] = columns[feature]
             output.values[count] = values[entry] * normalization.feature_factors[feature] * multiplier
-            count += columns[feature] >= 0
+            count += np.uint64(columns[feature] >= 0)
         output.offsets[row + 1] = count
 
 

@@ -8,7 +8,7 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.floors import compute_donor_limit
 from fedmatch.datasets.preparation.graph import NEIGHBOR_COUNT, find_neighbors
 from fedmatch.datasets.preparation.workers import Workers
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.kernels import compile_borrowing, compile_inlined, compile_kernel
 
 _MAX_FIT_CELLS = 512
 _ITERATION_COUNT = 6
@@ -32,7 +32,7 @@ class Partition(NamedTuple):
         return metacells
 
 
-@compile_kernel
+@compile_inlined
 def project_point(points: Array, row: int, direction: Array) -> int:
     total = 0
     for column in range(points.shape[1]):
@@ -40,7 +40,7 @@ def project_point(points: Array, row: int, direction: Array) -> int:
     return total
 
 
-@compile_kernel
+@compile_borrowing
 def fit_hyperplane(points: Array, cells: Array, direction: Array, sums: Array) -> float:
     """Write the normal of a 2-means boundary of `cells` to `direction`, and return its threshold."""
     stride = len(cells) // _MAX_FIT_CELLS + 1
@@ -71,7 +71,7 @@ def fit_hyperplane(points: Array, cells: Array, direction: Array, sums: Array) -
     return threshold
 
 
-@compile_kernel
+@compile_borrowing
 def select_smallest(keys: Array, cells: Array, count: int) -> None:
     """Permute `keys` and `cells` alike so that the `count` smallest keys come first (Hoare's quickselect)."""
     low, high = 0, len(keys) - 1
@@ -142,7 +142,7 @@ def partition_cells(
     return Partition(partition.order, np.unique(partition.offsets))
 
 
-@compile_kernel
+@compile_borrowing
 def _sum_members(points: Array, partition: Partition, sums: Array) -> None:
     for metacell in range(len(sums)):
         for index in range(partition.offsets[metacell], partition.offsets[metacell + 1]):
@@ -159,7 +159,7 @@ def compute_centroids(points: Array, partition: Partition) -> Array:
     return sums
 
 
-@compile_kernel
+@compile_inlined
 def _count_members(cells: Array, donors: Array, counts: Array, step: int) -> int:
     """Add `step` to the count of each cell's donor; return how many counts left zero."""
     donor_count = 0
@@ -169,7 +169,7 @@ def _count_members(cells: Array, donors: Array, counts: Array, step: int) -> int
     return donor_count
 
 
-@compile_kernel
+@compile_borrowing
 def _constrain_swap(
     order: Array, keys: Array, bounds: Array, best: Array, donors: Array, min_donor_count: int, counts: Array
 ) -> None:
@@ -187,7 +187,7 @@ def _constrain_swap(
         compute_donor_limit(len(second_cells), min_donor_count),
     )
     anchors, best_gain = (best[0], best[1]), 0
-    best[:] = -1
+    best[0] = best[1] = -1
     for side in range(2):
         for index in range(bounds[side, 0], bounds[side, 1]):
             outgoing, incoming = (index, anchors[1]) if side == 0 else (anchors[0], index)
