@@ -41,9 +41,10 @@ from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
 from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.migration.tombstones import REQUEST_DIRECTORY_NAME
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
-from fedmatch.site.storage.log_segments import LOG_DIRECTORY_NAME, LogSegments
+from fedmatch.site.storage.log_segments import LogSegments
 from fedmatch.site.storage.records import list_site_records, list_site_run_ids
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
@@ -60,7 +61,6 @@ _LOGGER = logging.getLogger(__name__)
 _MARKER_NAME = "restore.incomplete"
 _COMPLETION_NAME = "restore.complete"
 _FINGERPRINT_MEMBER = "node/catalog/secret.sha256"
-_RUN_FILE_KINDS = "results", "releases", "checkpoints", "selections"
 _BUFFER_BYTES = 1 << 20
 
 
@@ -113,9 +113,9 @@ def _add_log(archive: zipfile.ZipFile, layout: SiteLayout) -> None:
     """Call it first: a serving site deletes a segment of its log after it has copied the entries to other files."""
     log = LogSegments(layout)
     for name in log.list_names():
-        for disk, path in zip(("data", "mirror"), log.get_paths(name), strict=True):
+        for disk, path in zip(kinds.LOG.copies, log.get_paths(name), strict=True):
             if _is_readable(path):
-                _add_file(archive, f"{disk}/{LOG_DIRECTORY_NAME}/{path.name}", path)
+                _add_file(archive, f"{disk}/{kinds.LOG.name}/{path.name}", path)
 
 
 def _is_readable(path: Path) -> bool:
@@ -132,7 +132,7 @@ def _list_removed_prefixes(layout: SiteLayout) -> tuple[str, ...]:
     """With a failed disk, the site cannot delete the files of a run that its researcher has removed."""
     run_ids = RunStorage(layout).list_run_ids().intersection(list_site_run_ids(layout))
     run_ids -= {record.run_id for record in list_site_records(layout)}
-    return tuple(f"{kind}/{run_id}" for run_id in run_ids for kind in _RUN_FILE_KINDS)
+    return tuple(f"{kind.name}/{run_id}" for run_id in run_ids for kind in kinds.RUN_KINDS)
 
 
 def _add_site_files(
@@ -141,7 +141,7 @@ def _add_site_files(
     """Return the `mirrored_paths`. The tombstones come last, so that they cover whatever was deleted meanwhile."""
     data, mirror, mirrored_paths = layout.data_directory, layout.mirror_directory, []
     skipped_prefixes, readable_paths, unreadable_paths = _list_removed_prefixes(layout), set[str](), set[str]()
-    skipped_prefixes += (f"{LOG_DIRECTORY_NAME}/",)
+    skipped_prefixes += (f"{kinds.LOG.name}/",)
 
     def iterate_paths(root: Path) -> Iterator[str]:
         """It is lazy, so that the results are listed after the records that report them have been read."""

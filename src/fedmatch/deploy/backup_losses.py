@@ -15,6 +15,7 @@ from fedmatch.protocol.spec import SIDES
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.governance.removal import list_runs
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.datasets import list_stored_directories
 from fedmatch.site.storage.layout import SiteLayout
@@ -28,7 +29,7 @@ from fedmatch.storage.temporary import create_temporary_directory
 _SECRET_MEMBER = "data/secrets/site"
 _UNVERIFIED_LOSS = "some files, perhaps: their verification failed"
 """It can stand for other files in every backup, so it always counts as a new loss."""
-_PERMANENT_PREFIXES = ("audit/", "records/", "secrets/", "tombstones/", "policy.toml")
+_PERMANENT_PREFIXES = ("policy.toml", *(f"{kind.name}/" for kind in kinds.KINDS if kind.erasure == "never"))
 
 
 def repair_node(layout: SiteLayout, role: Role) -> Iterator[str]:

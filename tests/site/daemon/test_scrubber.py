@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from fedmatch.site.daemon.scrubber import Scrubber
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import create_content_store
 from fedmatch.transport.config import NodeConfig
@@ -22,7 +23,7 @@ def write_files(stores, values):
 @pytest.fixture
 def stores(tmp_path):
     layout = SiteLayout(tmp_path, NodeConfig(mirror_directory="mirror"))
-    stores = [create_content_store(layout, kind, Item) for kind in ("first", "second")]
+    stores = [create_content_store(layout, kinds.RESULTS._replace(name=name), Item) for name in ("first", "second")]
     write_files(stores, range(10))
     return stores
 

@@ -16,6 +16,7 @@ import numpy as np
 from fedmatch.site.donors.records import DonorId
 from fedmatch.site.donors.registry import Registry, read_registry
 from fedmatch.site.migration.tombstones import DeferredSearch, UndecidedSearch, list_request_paths
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.datasets import list_stored_directories, lock_withdrawals, read_withdrawn_rows
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import Tombstone, read_tombstones, write_tombstone
@@ -89,7 +90,7 @@ def list_undecided_searches(layout: SiteLayout, digest: str) -> list[UndecidedSe
 
 def _get_marker_path(layout: SiteLayout, tombstone_id: str) -> Path:
     """Losing a marker only repeats the search."""
-    return layout.data_directory / "completed-searches" / tombstone_id
+    return layout.data_directory / kinds.COMPLETED_SEARCHES.name / tombstone_id
 
 
 def mark_search_complete(layout: SiteLayout, tombstone_id: str) -> None:

@@ -18,6 +18,7 @@ from fedmatch.site.migration.checksums import add_dataset_checksums, add_new_cop
 from fedmatch.site.migration.donors import may_gain_donors
 from fedmatch.site.migration.sheets import remove_samples_from_datasets
 from fedmatch.site.migration.withdrawals import complete_deferred_searches, complete_requests, enter_old_withdrawals
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.catalog import Registration, find_version, list_all_registrations
 from fedmatch.site.storage.datasets import list_stored_directories, lock_withdrawals
 from fedmatch.site.storage.layout import SiteLayout, load_layout
@@ -43,7 +44,7 @@ def _get_failure_path(layout: SiteLayout, version: Registration) -> Path | None:
     # Another user may be able to read the source, and only a stored dataset can verify it.
     context = version.key, os.geteuid(), version.info.digest in list_stored_directories(layout)
     fingerprint = read_state(paths, context).fingerprint
-    return layout.data_directory / "unverified-sources" / fingerprint if fingerprint else None
+    return layout.data_directory / kinds.UNVERIFIED_SOURCES.name / fingerprint if fingerprint else None
 
 
 def _import_version(layout: SiteLayout, version: Registration, thread_count: int) -> None:

@@ -1,17 +1,18 @@
 """A site's parts of atlases and their alignments: one mirrored file of each kind for each version, named by its key."""
 
 from fedmatch.protocol.atlas import AtlasAlignment, AtlasRecord
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore, create_content_store
 
 
 def create_atlas_store(layout: SiteLayout) -> MirroredStore[AtlasRecord]:
-    return create_content_store(layout, "atlases", AtlasRecord, pattern="[0-9a-z]*", merge_copies=AtlasRecord.merge)
+    return create_content_store(layout, kinds.ATLASES, AtlasRecord, AtlasRecord.merge)
 
 
 def create_alignment_store(layout: SiteLayout) -> MirroredStore[AtlasAlignment]:
     """An alignment can be computed again only while every site of its version can still send its summary."""
-    return create_content_store(layout, "alignments", AtlasAlignment, pattern="[0-9a-z]*")
+    return create_content_store(layout, kinds.ALIGNMENTS, AtlasAlignment)
 
 
 def list_atlas_parts(layout: SiteLayout, pattern: str | None = None) -> list[AtlasRecord]:

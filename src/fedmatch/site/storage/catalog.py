@@ -24,8 +24,9 @@ from fedmatch.errors import InputError, NotFoundError, convert_read_error
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import Side
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import MirroredStore
+from fedmatch.site.storage.mirror import MirroredStore, create_store
 from fedmatch.site.storage.shared_values import extract_shared_values, resolve_reference
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, read_tombstones
 from fedmatch.synthetic.sites import SyntheticSite
@@ -145,13 +146,11 @@ def _read_copy(path: Path) -> bytes | None:
 
 def create_catalog_store(layout: SiteLayout) -> MirroredStore[bytes]:
     """Of two intact copies, the one that was written later counts."""
-    return MirroredStore(
-        "catalog",
-        (layout.catalog_directory, layout.mirror_directory / layout.catalog_directory.name),
-        layout.directory / "catalog.lock",
+    return create_store(
+        layout,
+        kinds.CATALOG,
         _read_copy,
         encode_copy=lambda data: (data,),
-        pattern="[!.]*.json",
         merge_copies=lambda first, last: max(first, last, key=_get_write_time),
     )
 

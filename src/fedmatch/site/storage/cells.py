@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fedmatch.datasets.store.files import is_copy_intact
 from fedmatch.datasets.store.manifest import Manifest, Partition
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.catalog import (
     Registration,
     list_all_registrations,
@@ -28,7 +29,7 @@ from fedmatch.site.storage.datasets import (
     read_withdrawn_rows,
 )
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import MirroredStore
+from fedmatch.site.storage.mirror import MirroredStore, create_store
 from fedmatch.storage.files import create_directory, delete_path, sync_path, write_file
 
 if TYPE_CHECKING:
@@ -44,10 +45,7 @@ def get_cell_directories(layout: SiteLayout, name: str) -> list[Path]:
 
 def create_cell_store(layout: SiteLayout) -> MirroredStore[bool]:
     """Its names have the form DATASET/FILE. It verifies a file without keeping its content."""
-    lock_path = layout.directory / "cells.lock"
-    return MirroredStore(
-        "cells", layout.cell_roots, lock_path, lambda path: is_copy_intact(path) or None, pattern="*/[0-9a-f]*"
-    )
+    return create_store(layout, kinds.CELLS, lambda path: is_copy_intact(path) or None)
 
 
 def list_referenced_names(versions: Iterable[Registration]) -> set[str]:

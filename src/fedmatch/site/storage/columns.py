@@ -5,7 +5,6 @@ edited. A replay after the loss of both disks needs them, so the node directory 
 are only cached, until the source changes.
 """
 
-from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -14,6 +13,7 @@ from fedmatch.arrays import Array, decode_arrays, encode_arrays
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.releases.interfaces import LabelledColumn
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.content import read_content, write_content
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore, create_content_store
@@ -39,8 +39,7 @@ class _Comparison(msgspec.Struct, frozen=True):
 
 
 def create_column_store(layout: SiteLayout) -> MirroredStore[_FrozenArrays]:
-    store = create_content_store(layout, "columns", _FrozenArrays, pattern="[0-9a-f]*/[dm]*")  # donors and masks-*
-    return replace(store, roots=layout.column_directories)
+    return create_content_store(layout, kinds.COLUMNS, _FrozenArrays)
 
 
 class ColumnStore:

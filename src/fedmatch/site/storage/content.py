@@ -13,9 +13,10 @@ from typing import TypeVar
 import msgspec
 
 from fedmatch.errors import InputError
+from fedmatch.site.state import kinds
 from fedmatch.storage.files import create_directory, write_file
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = kinds.CONTENT_VERSION
 _MAGIC = b"FDMS"
 _HEADER = struct.Struct("<4sII")
 _LOGGER = logging.getLogger(__name__)

@@ -7,6 +7,7 @@ from pathlib import Path
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
 from fedmatch.site.donors.registry import list_withdrawals
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.cells import list_missing_names
 from fedmatch.site.storage.datasets import get_dataset_directories, list_stored_directories
@@ -16,7 +17,9 @@ from fedmatch.storage.files import create_directory, write_file
 
 
 def _get_failure_path(layout: SiteLayout, registration: Registration) -> Path:
-    return layout.data_directory / "failed-preparations" / f"{registration.info.digest}-{registration.info.name}"
+    return (
+        layout.data_directory / kinds.FAILED_PREPARATIONS.name / f"{registration.info.digest}-{registration.info.name}"
+    )
 
 
 @contextmanager

@@ -16,6 +16,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedmatch.errors import InputError, UnavailableError, is_transient_error
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.volumes import open_volume, record_mount_points
 from fedmatch.storage.files import open_descriptor
 from fedmatch.transport.config import CONFIG_FILE, NodeConfig, load_node_config
@@ -36,7 +37,7 @@ class SiteLayout:
 
     @property
     def catalog_directory(self) -> Path:
-        return self.directory / "catalog"
+        return self.directory / kinds.CATALOG.name
 
     @cached_property
     def data_directory(self) -> Path:
@@ -55,22 +56,22 @@ class SiteLayout:
         return mirror_directory
 
     @cached_property
-    def dataset_roots(self) -> tuple[Path, Path]:
-        return self.data_directory / "datasets", self.mirror_directory / "datasets"
+    def dataset_roots(self) -> tuple[Path, ...]:
+        return kinds.DATASETS.get_roots(self)
 
     @cached_property
-    def cell_roots(self) -> tuple[Path, Path]:
+    def cell_roots(self) -> tuple[Path, ...]:
         """Each has a subdirectory for a dataset name, with the partitions of all its versions."""
-        return self.data_directory / "cells", self.mirror_directory / "cells"
+        return kinds.CELLS.get_roots(self)
 
     @property
-    def column_directories(self) -> tuple[Path, Path, Path]:
+    def column_directories(self) -> tuple[Path, ...]:
         """Each has a subdirectory for a dataset digest, with annotation columns of that dataset's cells."""
-        return self.data_directory / "columns", self.mirror_directory / "columns", self.directory / "columns"
+        return kinds.COLUMNS.get_roots(self)
 
     @cached_property
-    def tombstone_roots(self) -> tuple[Path, Path, Path]:
-        return self.directory, self.data_directory / "tombstones", self.mirror_directory / "tombstones"
+    def tombstone_roots(self) -> tuple[Path, ...]:
+        return self.directory, *kinds.TOMBSTONES.get_roots(self)
 
     def is_run_removed(self, run_id: str) -> bool:
         """Return whether the run has been removed from this site."""

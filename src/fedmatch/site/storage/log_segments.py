@@ -17,10 +17,10 @@ import msgspec
 from fedmatch.errors import InputError
 from fedmatch.protocol.instructions import Checkpoint
 from fedmatch.protocol.records import RUN_ID_LENGTH, RunRecord, merge_records
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.storage.files import overwrite_ranges
 
-LOG_DIRECTORY_NAME = "log"
 FORMAT_VERSION = 1
 _SUFFIX = ".wal"
 _MAGIC = b"FDML"
@@ -114,16 +114,16 @@ def merge_entries(entries: Iterable[Entry]) -> dict[str, RunRecord]:
 
 class LogSegments:
     def __init__(self, layout: SiteLayout) -> None:
-        self.roots = layout.data_directory / LOG_DIRECTORY_NAME, layout.mirror_directory / LOG_DIRECTORY_NAME
+        self.roots = kinds.LOG.get_roots(layout)
 
     def get_paths(self, name: str) -> list[Path]:
         return [root / f"{name}{_SUFFIX}" for root in self.roots]
 
     def list_names(self) -> list[str]:
         """Return the segments, oldest first. An unreadable mirror counts as empty."""
-        paths = list(self.roots[0].glob(f"[0-9]*{_SUFFIX}"))
+        paths = list(self.roots[0].glob(kinds.LOG.pattern))
         with suppress(OSError):
-            paths += self.roots[1].glob(f"[0-9]*{_SUFFIX}")
+            paths += self.roots[1].glob(kinds.LOG.pattern)
         return sorted({path.name.removesuffix(_SUFFIX) for path in paths})
 
     def _read_frames(self, name: str) -> list[Frame]:

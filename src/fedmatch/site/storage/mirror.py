@@ -12,6 +12,7 @@ from functools import partial, reduce
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
+from fedmatch.site.state.kinds import StoredKind
 from fedmatch.site.storage.content import encode_content, read_content, write_copies
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.storage.files import copy_file, create_directory, delete_path, lock_file
@@ -132,17 +133,19 @@ class MirroredStore(Generic[_Content]):
         return status
 
 
+def create_store(
+    layout: SiteLayout, kind: StoredKind, read_copy: Callable[[Path], _Content | None], **options: Any
+) -> MirroredStore[_Content]:
+    """`options` are further fields of `MirroredStore`."""
+    roots, lock_path = kind.get_roots(layout), layout.directory / f"{kind.name}.lock"
+    return MirroredStore(kind.description or kind.name, roots, lock_path, read_copy, pattern=kind.pattern, **options)
+
+
 def create_content_store(
     layout: SiteLayout,
-    kind: str,
+    kind: StoredKind,
     content_type: type[_Content],
-    *,
-    pattern: str = HEX_NAME_PATTERN,
     merge_copies: Callable[[_Content, _Content], _Content] = _select_last_copy,
 ) -> MirroredStore[_Content]:
-    """Return the store of checksummed structs in the subdirectory `kind` of the data and mirror directories."""
-    roots = layout.data_directory / kind, layout.mirror_directory / kind
-    read_copy = partial(read_content, content_type=content_type)
-    return MirroredStore(
-        kind, roots, layout.directory / f"{kind}.lock", read_copy, pattern=pattern, merge_copies=merge_copies
-    )
+    """Return a store of checksummed structs."""
+    return create_store(layout, kind, partial(read_content, content_type=content_type), merge_copies=merge_copies)

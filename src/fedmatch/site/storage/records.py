@@ -11,15 +11,14 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass
-from functools import partial
 
 from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Cursor, Page
 from fedmatch.protocol.records import RunRecord, merge_records
 from fedmatch.replication.ledger import Ledger, LedgerError
-from fedmatch.site.storage.content import read_content
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.log_segments import LogSegments
-from fedmatch.site.storage.mirror import FileStatus, MirroredStore
+from fedmatch.site.storage.mirror import FileStatus, MirroredStore, create_content_store
 
 _LOCK_COUNT = 64
 _MERGED_TIME_SETTING = "mirror_merged_time"
@@ -63,8 +62,7 @@ class SiteLedger(Ledger):
 
     def __init__(self, layout: SiteLayout, *, is_owner: bool = True) -> None:
         super().__init__(layout.data_directory, is_owner=is_owner)
-        roots, read_copy = [layout.mirror_directory / "records"], partial(read_content, content_type=RunRecord)
-        self.store = _RecordStore("run records", roots, layout.directory / "records.lock", read_copy, ledger=self)
+        self.store = _RecordStore(**vars(create_content_store(layout, kinds.RECORDS, RunRecord)), ledger=self)
         self._run_locks = [threading.Lock() for _ in range(_LOCK_COUNT)]
         self._restore_lock = threading.Lock()
         self._needs_restore, self._next_advance_time = is_owner, 0.0 if is_owner else math.inf

@@ -11,6 +11,7 @@ from fedmatch.errors import UnavailableError
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.interfaces import ReceivedRelease
 from fedmatch.releases.kinds import KINDS
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.content import read_content
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import HEX_NAME_PATTERN, MirroredStore, create_content_store
@@ -30,9 +31,8 @@ def create_release_store(layout: SiteLayout) -> MirroredStore[ReleaseHeader]:
     """A name is the run id and the digest of the request. Of two intact copies, the one received later wins."""
     return create_content_store(
         layout,
-        "releases",
+        kinds.RELEASES,
         ReleaseHeader,
-        pattern=f"{HEX_NAME_PATTERN}/{HEX_NAME_PATTERN}",
         merge_copies=lambda first, last: first if first.received_at > last.received_at else last,
     )
 

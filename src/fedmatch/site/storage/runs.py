@@ -3,7 +3,6 @@
 import logging
 from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -14,11 +13,11 @@ from fedmatch.protocol.instructions import Checkpoint
 from fedmatch.protocol.records import OutcomeStage, RunRecord
 from fedmatch.results.encoding import count_redactable_values, decode_result, encode_result, redact_cells
 from fedmatch.results.version_1 import merge_final_state
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.content import encode_content, read_content, write_content, write_copies
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.log_segments import LogSegments
-from fedmatch.site.storage.mirror import create_content_store
-from fedmatch.site.storage.releases import create_release_store
+from fedmatch.site.storage.mirror import create_content_store, create_store
 from fedmatch.storage.files import create_directory, delete_path, inherit_owner, sync_path
 
 _LOGGER = logging.getLogger(__name__)
@@ -51,50 +50,34 @@ class RunStorage:
     """A result and the final checkpoint are also mirrored. A later release of the method cannot recompute a result."""
 
     def __init__(self, layout: SiteLayout) -> None:
-        directories = (layout.data_directory, layout.mirror_directory)
-        self.checkpoint_roots = [directory / "checkpoints" for directory in directories]
-        self._admission_roots = [directory / "admitted-runs" for directory in directories]
-        self.result_store = replace(
-            create_content_store(layout, "results", _Result, merge_copies=_select_redacted_copy),
-            read_copy=self._read_copy,
-            restore_copy=self._convert_copy,
+        self.checkpoint_roots = kinds.CHECKPOINTS.get_roots(layout)
+        self._admission_roots = kinds.ADMISSION_MARKS.get_roots(layout)
+        self.result_store = create_store(
+            layout, kinds.RESULTS, self._read_copy, merge_copies=_select_redacted_copy, restore_copy=self._convert_copy
         )
-        self._release_store = create_release_store(layout)
-        store = create_content_store(layout, "selections", _Selection)
-        self.selection_store = replace(store, roots=(*store.roots, layout.directory / store.kind))
-        """The meta-cell mask of each filtered run. The third copy permits a replay after the loss of both disks."""
-        self._roots = (
-            *self.result_store.roots,
-            *self._release_store.roots,
-            *self.checkpoint_roots,
-            *self._admission_roots,
-            *self.selection_store.roots,
-        )
-        """The directories that have a file or a subdirectory for each run."""
+        self.selection_store = create_content_store(layout, kinds.SELECTIONS, _Selection)
+        self._run_stores = {kind: create_store(layout, kind, Path.read_bytes) for kind in kinds.RUN_KINDS}
+        """Only for listing and deletion."""
         self.computing_run_ids: set[str] = set()
         """The runs whose newest checkpoint from this process is not the final one."""
         self.may_be_logged: Callable[[str], bool] = lambda run_id: True
         """Whether the log can have a checkpoint of a run. Only the serving process can tell without reading it."""
         self._log = LogSegments(layout)
         self._layout = layout
-        self._replay_directory = layout.data_directory / "replay-requests"
-
-    def _list_temporary_files(self) -> list[Path]:
-        disks = self._layout.data_directory, self._layout.mirror_directory
-        names = "audit", "records", "columns", "failed-preparations", "completed-searches"
-        roots = *self._roots, *(disk / name for disk in disks for name in names)
-        paths = [path for disk in disks for path in disk.glob(".*.tmp") if not path.is_dir()]
-        return paths + [path for root in roots for path in root.rglob(".*.tmp")]
+        self._replay_directory = layout.data_directory / kinds.REPLAY_REQUESTS.name
 
     def recover_files(self) -> None:
         """Complete what a killed process or a lost disk left incomplete.
 
         This also migrates the results of format version 1, because they have no copy in the mirror.
         """
-        for path in self._list_temporary_files():
+        disks = self._layout.data_directory, self._layout.mirror_directory
+        roots = [root for kind in kinds.KINDS if kind.owner == "site" for root in kind.get_roots(self._layout)]
+        paths = [path for disk in disks for path in disk.glob(".*.tmp") if not path.is_dir()]
+        for path in paths + [path for root in roots for path in root.rglob(".*.tmp")]:
             with _log_disk_error(path):
                 path.unlink(missing_ok=True)
-        for root in self._roots:
+        for root in roots:
             with _log_disk_error(root):
                 if root.is_dir():
                     sync_path(root.parent)
@@ -105,7 +88,9 @@ class RunStorage:
 
     def list_run_ids(self) -> set[str]:
         """Return the runs that have any file or logged checkpoint in the data directory or the mirror."""
-        return self._log.list_checkpoint_run_ids() | _list_names(self._roots)
+        return self._log.list_checkpoint_run_ids() | _list_names(
+            root for store in self._run_stores.values() for root in store.roots
+        )
 
     def is_admitted(self, run_id: str) -> bool:
         """Return whether the unfinished run has passed the checks that apply only to a new one."""
@@ -192,9 +177,12 @@ class RunStorage:
         if encoded_arrays != status.content.arrays or status.damaged_paths or may_need_checkpoint:
             self.write_result(run_id, status.content.version, encoded_arrays)
 
-    def delete_checkpoints(self, run_id: str) -> None:
+    def _erase_logged_checkpoints(self, run_id: str) -> None:
         if self.may_be_logged(run_id):
             self._log.erase_checkpoints({run_id})
+
+    def delete_checkpoints(self, run_id: str) -> None:
+        self._erase_logged_checkpoints(run_id)
         for root in self.checkpoint_roots:
             delete_path(root / run_id)
 
@@ -233,15 +221,16 @@ class RunStorage:
                     delete_path(path)
 
     def delete_run_files(self, run_id: str) -> None:
-        """Durably delete the run's result, releases and checkpoints from the data directory and the mirror."""
+        """Durably delete every file of the run, and its checkpoints in the log."""
         (self._replay_directory / run_id).unlink(missing_ok=True)
         self.computing_run_ids.discard(run_id)
-        self.result_store.delete_file(run_id)
-        self._release_store.delete_file(run_id)
-        self.selection_store.delete_file(run_id)
-        self.delete_checkpoints(run_id)
-        for root in self._admission_roots:
-            delete_path(root / run_id)
+        for kind, store in self._run_stores.items():
+            if kind.is_scrubbed:  # A repair would restore the deleted copy.
+                store.delete_file(run_id)
+            else:
+                for path in store.get_paths(run_id):
+                    delete_path(path)
+        self._erase_logged_checkpoints(run_id)
 
     def is_checkpoint_needed(self, record: RunRecord, version: str) -> bool:
         """Once both sites hold the outcome, only the final checkpoint of a succeeded run is.

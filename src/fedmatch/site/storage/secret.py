@@ -7,7 +7,6 @@ site has had one, even if every copy is lost.
 import operator
 import re
 import secrets
-from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -15,12 +14,13 @@ import msgspec
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import SIDES
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore, create_content_store
 from fedmatch.site.storage.records import list_site_records
 from fedmatch.storage.files import create_directory, lock_file, write_file
 
-_NAME = "site"
+_NAME = kinds.SECRETS.pattern
 _FIRST_ALGORITHM_VERSION = 3
 """The first whose datasets can depend on a secret."""
 
@@ -30,9 +30,7 @@ class _Secret(msgspec.Struct, frozen=True):
 
 
 def create_secret_store(layout: SiteLayout) -> MirroredStore[_Secret]:
-    """A third copy in the node directory lets the site prepare its datasets again after the loss of both disks."""
-    store = create_content_store(layout, "secrets", _Secret, pattern=_NAME)
-    return replace(store, roots=(*store.roots, layout.directory / store.kind))
+    return create_content_store(layout, kinds.SECRETS, _Secret)
 
 
 def _get_fingerprint_path(layout: SiteLayout) -> Path:

@@ -9,9 +9,10 @@ from pathlib import Path
 import msgspec
 
 from fedmatch.checksums import append_checksum, has_invalid_checksum, has_valid_checksum
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.log_segments import AuditLineEntry, LogSegments
-from fedmatch.site.storage.mirror import MirroredStore
+from fedmatch.site.storage.mirror import MirroredStore, create_store
 
 Lines = tuple[bytes, ...]
 TIME_FORMAT = "%Y%m%dT%H%M%S%f"
@@ -55,9 +56,7 @@ def _merge_lines(first: Lines, last: Lines) -> Lines:
 
 
 def create_audit_store(layout: SiteLayout) -> MirroredStore[Lines]:
-    roots = layout.data_directory / "audit", layout.mirror_directory / "audit"
-    lock_path = layout.directory / "audit.lock"
-    return MirroredStore("audit segments", roots, lock_path, _read_lines, _encode_lines, "*.jsonl", _merge_lines)
+    return create_store(layout, kinds.AUDIT, _read_lines, encode_copy=_encode_lines, merge_copies=_merge_lines)
 
 
 def write_logged_lines(store: MirroredStore[Lines], log_segment_name: str, lines: Lines) -> None:

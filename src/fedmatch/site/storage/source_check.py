@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedmatch.datasets.store.manifest import Batch, Manifest, Origin, SourceFile
 from fedmatch.datasets.store.source_files import compute_content_digest, read_state
 from fedmatch.errors import FedmatchError, InputError, convert_read_error
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.catalog import Registration, find_registration, list_all_registrations
 from fedmatch.site.storage.cells import edit_manifests
 from fedmatch.site.storage.layout import SiteLayout
@@ -24,7 +25,7 @@ def _is_present(file: SourceFile) -> bool:
 def _has_imported_content(layout: SiteLayout, file: SourceFile) -> bool:
     """A file whose metadata has changed, as after a copy or a restore, is hashed once for that metadata."""
     fingerprint = read_state([Path(file.path)]).fingerprint
-    marker_path = layout.data_directory / "verified-sources" / f"{file.content_digest}-{fingerprint}"
+    marker_path = layout.data_directory / kinds.VERIFIED_SOURCES.name / f"{file.content_digest}-{fingerprint}"
     if fingerprint and (fingerprint == file.metadata_digest or marker_path.exists()):
         return True
     try:

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 from fedmatch.datasets.prepared import MANIFEST_NAME
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.site.migration.checksums import add_new_copies
+from fedmatch.site.state import kinds
 from fedmatch.site.storage.atlases import create_alignment_store, create_atlas_store
 from fedmatch.site.storage.catalog import create_catalog_store, list_all_registrations
 from fedmatch.site.storage.cells import create_cell_store, list_referenced_names
@@ -38,20 +39,21 @@ class Damage(NamedTuple):
 
 
 def list_stores(layout: SiteLayout, ledger: SiteLedger) -> list[MirroredStore[Any]]:
-    """Return the stores other than those of the datasets, the least replaceable first."""
-    return [
-        *(create_tombstone_store(layout, name) for name in DIRECTORY_NAMES),
-        create_secret_store(layout),
-        create_catalog_store(layout),
-        create_column_store(layout),
-        ledger.store,
-        create_audit_store(layout),
-        create_atlas_store(layout),
-        create_alignment_store(layout),
-        create_release_store(layout),
-        RunStorage(layout).result_store,
-        RunStorage(layout).selection_store,
-    ]
+    """Return the stores of the scrubbed kinds, the least replaceable first."""
+    stores: dict[kinds.StoredKind, list[MirroredStore[Any]]] = {
+        kinds.TOMBSTONES: [create_tombstone_store(layout, name) for name in DIRECTORY_NAMES],
+        kinds.SECRETS: [create_secret_store(layout)],
+        kinds.CATALOG: [create_catalog_store(layout)],
+        kinds.COLUMNS: [create_column_store(layout)],
+        kinds.RECORDS: [ledger.store],
+        kinds.AUDIT: [create_audit_store(layout)],
+        kinds.ATLASES: [create_atlas_store(layout)],
+        kinds.ALIGNMENTS: [create_alignment_store(layout)],
+        kinds.RELEASES: [create_release_store(layout)],
+        kinds.RESULTS: [RunStorage(layout).result_store],
+        kinds.SELECTIONS: [RunStorage(layout).selection_store],
+    }
+    return [store for kind in kinds.KINDS if kind.is_scrubbed for store in stores[kind]]
 
 
 def repair_stored_files(layout: SiteLayout) -> Iterator[Damage]:
