@@ -19,8 +19,8 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.replication.ledger import Ledger
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
+from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.stores import repair_site_files
 from fedmatch.transport.config import load_node_config, write_node_config
 from tests.archives.exports import assert_same_export
 from tests.site.governance.crash_states import collect_crash_states

@@ -12,11 +12,11 @@ from fedmatch.deploy.diagnosis import diagnose_node
 from fedmatch.errors import InputError
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.export import load_result
+from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.migration.steps import load_migrated_layout
 from fedmatch.site.storage.catalog import find_registration, list_all_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.source_check import detach_source
-from fedmatch.site.storage.stores import repair_site_files
 from tests.archives.archive import extract_archive
 from tests.archives.exports import assert_same_export
 from tests.site.sites import remove_servers

@@ -3,11 +3,10 @@
 import pytest
 
 from fedmatch.deploy.backup import write_backup
-from fedmatch.site.governance import inventory
+from fedmatch.site.governance import inventory, verification
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.removal import list_runs, remove_dataset, remove_runs
-from fedmatch.site.storage import stores
 from fedmatch.site.storage.catalog import delete_registration, find_registration, list_registrations, write_registration
 from fedmatch.site.storage.datasets import get_dataset_directories
 from fedmatch.site.storage.layout import load_layout
@@ -38,7 +37,7 @@ def pending_erasures(request, layout, monkeypatch):
             complete_erasures(layout)
         return directories
 
-    for module in (stores, inventory):
+    for module in (verification, inventory):
         monkeypatch.setattr(module, "get_dataset_directories", erase_and_get_directories)
     return erasures
 

@@ -8,9 +8,9 @@ from fedmatch.cli.withdraw import confirm_site_withdrawals
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
+from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.secret import load_site_secret
-from fedmatch.site.storage.stores import repair_site_files
 from fedmatch.storage.continuity import write_ctime_marker
 from tests.archives.archive import extract_archive
 from tests.archives.exports import assert_same_export

@@ -13,8 +13,8 @@ from fedmatch.cli.serve import _run_node
 from fedmatch.deploy.consortium import start_cluster
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.site.state.identity import claim_mirror
 from fedmatch.site.storage.layout import SiteLayout, load_layout
-from fedmatch.site.storage.ownership import claim_mirror
 from fedmatch.transport.config import NodeConfig, load_node_config, write_node_config
 from tests.site.sites import create_site
 from tests.system.commands import run_command

@@ -22,9 +22,9 @@ from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.removal import list_runs
+from fedmatch.site.state.log_segments import LogSegments
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.log_segments import LogSegments
 from fedmatch.site.storage.records import list_site_records
 from tests.faults.file_datasets import CORRECTION_PREFIX, DONOR_PREFIX
 from tests.faults.record import RecordWriter, compute_short_digest, shorten_digest

@@ -96,8 +96,7 @@ def skip_mirror_log_flushes():
 
 def ignore_full_volumes():
     """Treat an entry of the log, a result or release as stored after ENOSPC."""
-    from fedmatch.site.state import log
-    from fedmatch.site.storage import content
+    from fedmatch.site.state import content, log
 
     def write_unless_full(write, *arguments):
         try:

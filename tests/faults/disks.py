@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from fedmatch.deploy.local import LOG_NAME
 from fedmatch.replication.ledger import LEDGER_FILE_NAME
-from fedmatch.site.storage.log_segments import CheckpointEntry, iterate_frames
+from fedmatch.site.state.log_segments import CheckpointEntry, iterate_frames
 from fedmatch.storage.continuity import write_ctime_marker
 from fedmatch.transport.membership import MEMBERSHIP_FILE
 from tests.faults.recorder import MARKER_FILE_NAME

@@ -5,7 +5,7 @@ import threading
 from collections import defaultdict
 from pathlib import Path
 
-from fedmatch.site.storage.log_segments import iterate_frames
+from fedmatch.site.state.log_segments import iterate_frames
 
 _DIRECTORY_NAMES = frozenset({"results", "releases"})
 

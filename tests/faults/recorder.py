@@ -29,7 +29,7 @@ from fedmatch.protocol.releases import decode_release_request
 from fedmatch.protocol.spec import RoundReport
 from fedmatch.releases.kinds import KINDS
 from fedmatch.replication.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
-from fedmatch.site.storage.log_segments import (
+from fedmatch.site.state.log_segments import (
     AuditLineEntry,
     CheckpointEntry,
     RecordEntry,
@@ -220,7 +220,7 @@ class Recorder:
 
     def _install_log_wrappers(self):
         """A site's record counts as stored once its process shows it to others, which must follow the flushes."""
-        from fedmatch.site.state.site_state import SiteState
+        from fedmatch.site.daemon.site_state import SiteState
 
         def read_indexed_record(state, run_id):
             with suppress(LedgerError):

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from fedmatch.site.storage.content import read_content, write_copies
+from fedmatch.site.state.content import read_content, write_copies
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.releases import StoredRelease, create_release_store
 from fedmatch.site.storage.runs import RunStorage

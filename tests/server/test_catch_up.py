@@ -18,9 +18,9 @@ from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.policy import load_policy, write_policy
 from fedmatch.site.governance.staleness import check_site_is_current
+from fedmatch.site.state.identity import is_restored
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import read_site_record
-from fedmatch.site.storage.restores import is_restored
 from fedmatch.storage.continuity import write_ctime_marker
 from fedmatch.synthetic.writer import simulate_pair
 from fedmatch.transport.servers import ServerPool

@@ -14,10 +14,10 @@ from fedmatch.protocol.restrictions import (
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.policy import load_policy, write_policy
+from fedmatch.site.state.identity import is_restored
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.generations import compute_subject
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.restores import is_restored
 from fedmatch.synthetic.writer import simulate_pair
 from tests.faults.cluster import RecordedCluster
 from tests.server.test_catch_up import complete_run, kill_nodes, restore_node, start_nodes

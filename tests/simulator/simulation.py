@@ -13,10 +13,9 @@ import msgspec
 
 from fedmatch.protocol.records import RunRecord, RunRequest, Signed
 from fedmatch.replication.ledger import LedgerError
-from fedmatch.site.daemon import computation, permissions, replays
+from fedmatch.site.daemon import computation, permissions, replays, site_state
 from fedmatch.site.governance import audit, egress
-from fedmatch.site.state import log, site_state
-from fedmatch.site.storage import mirror
+from fedmatch.site.state import blobs, log
 from fedmatch.storage import files
 from tests.simulator.checker import RunChecker
 from tests.simulator.disk import MEMORY_OS, MEMORY_SHUTIL, lock_memory_file
@@ -47,7 +46,7 @@ def patch_environment():
     with (
         patch.object(files, "os", MEMORY_OS),
         patch.object(files, "shutil", MEMORY_SHUTIL),
-        patch.object(mirror, "lock_file", lock_memory_file),
+        patch.object(blobs, "lock_file", lock_memory_file),
         patch.object(computation, "create_model", HashModel),
         patch.object(egress, "check_message", lambda *_, **__: None),
         patch.object(replays, "time", _TIME),

@@ -14,8 +14,8 @@ from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.outbox import Outbox
 from fedmatch.site.daemon.permissions import Permissions
 from fedmatch.site.daemon.runs import RunQueue
-from fedmatch.site.state.site_state import SiteState
-from fedmatch.site.storage.log_segments import CheckpointEntry, LogSegments, RecordEntry
+from fedmatch.site.daemon.site_state import SiteState
+from fedmatch.site.state.log_segments import CheckpointEntry, LogSegments, RecordEntry
 from tests.simulator.disk import Inode, MemoryPath
 from tests.simulator.inline_loop import InlineLoop
 from tests.simulator.method import Dataset, State, require, unpack_values

@@ -7,8 +7,8 @@ import pytest
 
 from fedmatch.protocol import driver, participant, records
 from fedmatch.site.daemon.replays import ReplayQueue
+from fedmatch.site.daemon.site_state import SiteState
 from fedmatch.site.state import log
-from fedmatch.site.state.site_state import SiteState
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.storage import files
 from tests.simulator.runner import simulate_seeds

@@ -9,15 +9,15 @@ from fedmatch.cli.node import create_node
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.pki.authority import create_authority, issue_node
 from fedmatch.site.commands.prepare import register_dataset
+from fedmatch.site.daemon.site_state import SiteState
 from fedmatch.site.donors.declaration import Declaration
 from fedmatch.site.donors.records import DEFAULT_COHORT
 from fedmatch.site.governance.withdrawal import find_dataset_person, withdraw_person
 from fedmatch.site.migration.steps import migrate_site
-from fedmatch.site.state.site_state import SiteState
+from fedmatch.site.state.log_segments import LogSegments
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.log_segments import LogSegments
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.transport.config import write_node_config
 from tests.datasets.preparation.fixtures import write_matrix

@@ -10,8 +10,8 @@ from fedmatch.report.summary import summarize_run
 from fedmatch.results import cells
 from fedmatch.site import report
 from fedmatch.site.export import load_result, open_fields
+from fedmatch.site.governance.annotations import read_annotations
 from fedmatch.site.migration.steps import migrate_site
-from fedmatch.site.storage.annotations import read_annotations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.results import read_record
 from tests.archives.archive import RELEASES, extract_archive

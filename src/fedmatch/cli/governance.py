@@ -131,8 +131,8 @@ def show_dry_run(
     as_json: JsonFlag = False,
 ) -> None:
     """Show every message that a run would send, without sending any. Exits with 6 if the site would refuse."""
+    from fedmatch.site.dry_run import simulate_run
     from fedmatch.site.governance.audit import summarize_entries
-    from fedmatch.site.governance.dry_run import simulate_run
     from fedmatch.site.migration.steps import load_migrated_layout
 
     validate_name(researcher)

@@ -40,8 +40,8 @@ def create_node(
 ) -> None:
     """Create a node's directory: node.toml, a private key, a signing request and, for a site, a closed policy."""
     from fedmatch.site.governance.policy import POLICY_TEMPLATE
+    from fedmatch.site.state.identity import claim_mirror
     from fedmatch.site.storage.layout import SiteLayout
-    from fedmatch.site.storage.ownership import claim_mirror
 
     validate_name(name)
     if (directory / CONFIG_FILE).exists():

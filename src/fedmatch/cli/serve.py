@@ -19,8 +19,8 @@ def _run_node(directory: Path, role: str, serve: Callable[[Path], Coroutine[Any,
         raise InputError(f"the certificate in {directory} is that of {identity}, expected a {role}")
     storage_directories = [directory / load_node_config(directory).data_directory] if role == "server" else []
     if role == "site":
+        from fedmatch.site.state.identity import claim_mirror
         from fedmatch.site.storage.layout import load_layout
-        from fedmatch.site.storage.ownership import claim_mirror
 
         claim_mirror(layout := load_layout(directory), identity.name)
         storage_directories = [layout.data_directory, layout.mirror_directory]

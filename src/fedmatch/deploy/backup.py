@@ -39,17 +39,17 @@ from fedmatch.replication.ledger import LEDGER_FILE_NAME
 from fedmatch.replication.ledger_format import CorruptionError, read_format_version, verify_database
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
+from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.migration.tombstones import REQUEST_DIRECTORY_NAME
 from fedmatch.site.state import kinds
+from fedmatch.site.state.log_segments import LogSegments
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
-from fedmatch.site.storage.log_segments import LogSegments
 from fedmatch.site.storage.records import list_site_records, list_site_run_ids
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
 from fedmatch.site.storage.secret import create_secret_store
-from fedmatch.site.storage.stores import repair_site_files
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
 from fedmatch.storage.continuity import invalidate_ctime_marker
 from fedmatch.storage.files import LOCK_FILE_NAME, create_directory, replace_file, sync_path, write_file

@@ -15,6 +15,7 @@ from fedmatch.protocol.spec import SIDES
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.governance.removal import list_runs
+from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.state import kinds
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.datasets import list_stored_directories
@@ -22,7 +23,6 @@ from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import RecordReader
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.segments import create_audit_store
-from fedmatch.site.storage.stores import repair_site_files
 from fedmatch.site.storage.tombstones import DatasetRemoval, read_tombstones
 from fedmatch.storage.temporary import create_temporary_directory
 

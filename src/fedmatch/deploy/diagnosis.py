@@ -32,14 +32,14 @@ from fedmatch.site.governance.erasure import count_pending_erasures
 from fedmatch.site.governance.inventory import list_dataset_statuses
 from fedmatch.site.governance.policy import Policy, load_policy
 from fedmatch.site.governance.removal import list_runs
+from fedmatch.site.governance.verification import repair_cell_files, repair_stored_files
 from fedmatch.site.governance.withdrawal import OUTDATED_REGISTRY_MESSAGE
 from fedmatch.site.migration.blocks import describe_block
+from fedmatch.site.state.identity import check_mirror_owner
 from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
 from fedmatch.site.storage.cells import get_manifest
 from fedmatch.site.storage.layout import SiteLayout, load_layout
-from fedmatch.site.storage.ownership import check_mirror_owner
 from fedmatch.site.storage.source_check import check_source_is_unchanged
-from fedmatch.site.storage.stores import repair_cell_files, repair_stored_files
 from fedmatch.site.storage.workers import WORKER_FILE, read_worker_config
 from fedmatch.storage.files import create_directory
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config

@@ -28,7 +28,7 @@ from fedmatch.report.tabulation import Groups, merge_groups, tabulate_cells
 from fedmatch.results.cells import Cells
 from fedmatch.results.fields import SITE_WARNING_KEYS, ResultFields
 from fedmatch.results.table import ReportProgress, load_fields, read_coordinates
-from fedmatch.site.storage.annotations import read_annotations
+from fedmatch.site.governance.annotations import read_annotations
 from fedmatch.storage.limits import check_memory
 
 MAX_DRAWN_CELL_COUNT = 1_000_000

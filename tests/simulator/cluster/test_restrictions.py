@@ -20,8 +20,8 @@ from fedmatch.site.daemon.run_checks import RunChecks
 from fedmatch.site.governance import confirmation
 from fedmatch.site.governance.policy import Policy, write_policy
 from fedmatch.site.governance.staleness import check_result_is_current, check_site_is_current
+from fedmatch.site.state.identity import is_restored
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.restores import is_restored
 from fedmatch.site.storage.tombstones import write_run_tombstone
 from fedmatch.storage.continuity import invalidate_ctime_marker
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario

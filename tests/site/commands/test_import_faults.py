@@ -18,9 +18,9 @@ from fedmatch.site.commands.prepare import restore_dataset
 from fedmatch.site.daemon import cell_integrity
 from fedmatch.site.daemon.cell_integrity import CellMonitor
 from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.stores import repair_site_files
 from tests.site.commands.steward import NAME, create_cells
 from tests.site.governance.crash_states import collect_crash_states
 

@@ -27,9 +27,9 @@ from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.release_jobs import JobQueues
 from fedmatch.site.daemon.releases import ReleaseHandler
 from fedmatch.site.daemon.selection import SelectionResolver
+from fedmatch.site.daemon.site_state import SiteState
 from fedmatch.site.governance.policy import load_policy, write_policy
 from fedmatch.site.migration.steps import load_migrated_layout
-from fedmatch.site.state.site_state import SiteState
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.records import SiteLedger
 

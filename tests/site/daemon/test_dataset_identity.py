@@ -10,8 +10,8 @@ from fedmatch.protocol.spec import CellFilter
 from fedmatch.server.visibility import find_hiding_site, group_visible_datasets
 from fedmatch.site.export import load_result
 from fedmatch.site.governance import policy
+from fedmatch.site.governance.annotations import read_annotations
 from fedmatch.site.governance.inventory import list_required_actions
-from fedmatch.site.storage.annotations import read_annotations
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
 from tests.site.earlier_rules import use_rules_of_0_4

@@ -20,15 +20,14 @@ from fedmatch.protocol.calls import CallOutput
 from fedmatch.protocol.instructions import Checkpoint
 from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import Outcome, OutcomeStage, RunCommand
-from fedmatch.site.daemon import permissions
+from fedmatch.site.daemon import permissions, site_state
 from fedmatch.site.daemon.host import RunContext
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
 from fedmatch.site.governance.removal import remove_runs
-from fedmatch.site.state import site_state
 from fedmatch.site.state.log import WriteAheadLog
+from fedmatch.site.state.log_segments import CheckpointEntry, LogSegments
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.log_segments import CheckpointEntry, LogSegments
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.tombstones import write_run_tombstone
 from tests.archives.archive import extract_archive

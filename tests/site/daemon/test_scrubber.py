@@ -5,8 +5,8 @@ import pytest
 
 from fedmatch.site.daemon.scrubber import Scrubber
 from fedmatch.site.state import kinds
+from fedmatch.site.state.blobs import create_content_store
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import create_content_store
 from fedmatch.transport.config import NodeConfig
 
 

@@ -7,9 +7,9 @@ from fedmatch.cli.governance import remove_site_dataset
 from fedmatch.datasets.sources.base import Exclusion, SourceOptions
 from fedmatch.errors import InputError
 from fedmatch.site.donors.registry import read_registry
+from fedmatch.site.state.identity import end_restored_state
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.restores import end_restored_state
 from tests.site.governance.cohorts import (
     ALL_COUNTS,
     CELL_COUNT,

@@ -18,13 +18,13 @@ from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.donors.tokens import GENERATION_SCOPE, read_withdrawal_keys
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
+from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.governance.withdrawal import accept_registry, repeat_withdrawals
+from fedmatch.site.state.identity import end_restored_state
 from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
 from fedmatch.site.storage.cells import create_cell_store, list_referenced_names, open_cells
 from fedmatch.site.storage.datasets import get_dataset_directories, open_dataset
 from fedmatch.site.storage.records import SiteLedger, read_site_record
-from fedmatch.site.storage.restores import end_restored_state
-from fedmatch.site.storage.stores import repair_site_files
 from tests.site.donors.model import Batch, Dataset, Model, Sample, Version, list_cell_names
 from tests.site.donors.runs import OPEN_POLICY, count_stored_matches, store_run
 from tests.site.governance.cohorts import Site

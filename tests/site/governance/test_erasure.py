@@ -8,13 +8,13 @@ import pytest
 
 from fedmatch.site.export import load_result
 from fedmatch.site.governance import erasure
+from fedmatch.site.governance.annotations import read_annotations
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
 from fedmatch.site.governance.removal import remove_dataset, remove_runs
-from fedmatch.site.storage.annotations import read_annotations
+from fedmatch.site.governance.verification import repair_stored_files
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import get_dataset_directories
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.stores import repair_stored_files
 from fedmatch.site.storage.tombstones import DatasetRemoval, write_tombstone
 from tests.archives.archive import extract_archive
 from tests.archives.exports import assert_same_export

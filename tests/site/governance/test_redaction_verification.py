@@ -6,10 +6,10 @@ from fedmatch.datasets.redaction import write_redacted_dataset
 from fedmatch.errors import UnavailableError
 from fedmatch.lineages.names import UNKNOWN_INDEX
 from fedmatch.site.governance import erasure
+from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.stores import repair_site_files
 from tests.archives.archive import extract_archive
 from tests.datasets.preparation.fixtures import get_members
 from tests.site.sites import commit_withdrawal

@@ -19,8 +19,8 @@ from fedmatch.site.donors.tokens import GENERATION_SCOPE, PERSON_SCOPE, read_wit
 from fedmatch.site.governance import staleness
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.withdrawal import repeat_withdrawals
+from fedmatch.site.state.identity import end_restored_state
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.restores import end_restored_state
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.storage.continuity import invalidate_ctime_marker
 from fedmatch.transport.config import ServerAddress

@@ -19,10 +19,10 @@ from fedmatch.site.daemon.cell_integrity import CellMonitor
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.state.identity import end_restored_state
 from fedmatch.site.storage import cells as cell_storage
 from fedmatch.site.storage import datasets
 from fedmatch.site.storage.datasets import lock_datasets, lock_withdrawals
-from fedmatch.site.storage.restores import end_restored_state
 from fedmatch.site.storage.secret import create_secret_store, load_site_secret
 from fedmatch.storage.files import is_locked, lock_file
 from tests.site.donors.runs import store_run

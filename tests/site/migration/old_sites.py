@@ -4,12 +4,12 @@ from fedmatch.cli.withdraw import withdraw_site_donor
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.migration.blocks import SuspicionChange, describe_block
 from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
 from fedmatch.site.storage.cells import open_version_cells
 from fedmatch.site.storage.datasets import open_dataset
-from fedmatch.site.storage.stores import repair_site_files
 from fedmatch.site.storage.tombstones import read_tombstones
 
 

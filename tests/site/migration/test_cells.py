@@ -9,13 +9,13 @@ from scipy.sparse import csr_array
 
 from fedmatch.errors import InputError
 from fedmatch.site.commands.imports import restore_cells
+from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.migration import cells as migrated_cells
 from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.storage.catalog import find_registration, list_all_registrations
 from fedmatch.site.storage.cells import open_version_cells
 from fedmatch.site.storage.datasets import list_stored_directories, open_dataset
 from fedmatch.site.storage.source_check import detach_source, list_reimportable_names
-from fedmatch.site.storage.stores import repair_site_files
 from tests.archives.archive import extract_site
 from tests.site.migration.old_sites import find_files, read_prepared_names, read_stored_names, withdraw_donor
 

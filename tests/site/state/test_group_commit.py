@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from fedmatch.site.state.log import WriteAheadLog
-from fedmatch.site.storage.log_segments import AuditLineEntry, LogSegments
+from fedmatch.site.state.log_segments import AuditLineEntry, LogSegments
 from tests.simulator.disk import Inode, MemoryPath
 from tests.simulator.inline_loop import InlineLoop
 from tests.simulator.node import CrashError

@@ -7,8 +7,8 @@ import pytest
 
 from fedmatch.datasets import prepared
 from fedmatch.datasets.store import files
-from fedmatch.site.state import kinds
-from fedmatch.site.storage import catalog, log_segments
+from fedmatch.site.state import kinds, log_segments
+from fedmatch.site.storage import catalog
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.transport.config import NodeConfig

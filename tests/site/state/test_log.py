@@ -10,10 +10,10 @@ import pytest
 from fedmatch.errors import InputError
 from fedmatch.protocol.instructions import Checkpoint
 from fedmatch.site.state import log as log_module
+from fedmatch.site.state import log_segments
 from fedmatch.site.state.log import WriteAheadLog
-from fedmatch.site.storage import log_segments
+from fedmatch.site.state.log_segments import AuditLineEntry, CheckpointEntry, LogSegments
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.log_segments import AuditLineEntry, CheckpointEntry, LogSegments
 from fedmatch.transport.config import NodeConfig
 
 RUN_IDS = "a" * 24, "b" * 24

@@ -15,18 +15,18 @@ from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.inventory import list_dataset_statuses
 from fedmatch.site.governance.policy import Policy
+from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.migration.checksums import add_dataset_checksums
 from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.migration.tombstones import DeferredSearch, UndecidedSearch
+from fedmatch.site.state.identity import end_restored_state
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import delete_columns, get_dataset_directories, open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.replays import create_loss_error, write_replay_failures
-from fedmatch.site.storage.restores import end_restored_state
 from fedmatch.site.storage.runs import RunStorage
-from fedmatch.site.storage.stores import repair_site_files
 from fedmatch.site.storage.tombstones import (
     DatasetRemoval,
     RegistrationKey,

@@ -8,9 +8,9 @@ import pytest
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
+from fedmatch.site.governance.verification import repair_stored_files
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.runs import RunStorage
-from fedmatch.site.storage.stores import repair_stored_files
 from tests.archives.archive import extract_archive
 
 

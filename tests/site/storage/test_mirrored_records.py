@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedmatch.protocol.messages import Cursor
 from fedmatch.replication.ledger import Ledger, LedgerError
-from fedmatch.site.storage import content
+from fedmatch.site.state import content
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import SiteLedger, read_site_record
 from fedmatch.transport.config import NodeConfig

@@ -11,7 +11,8 @@ from fedmatch.arrays import encode_arrays
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.results.encoding import encode_result
 from fedmatch.site.export import load_result
-from fedmatch.site.storage import content, results
+from fedmatch.site.state import content
+from fedmatch.site.storage import results
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.runs import RunStorage
 from tests.archives.crash_points import copy_at_crash_points

@@ -11,11 +11,11 @@ from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import AuditEntry, read_audit_entries
 from fedmatch.site.governance.removal import list_runs
+from fedmatch.site.governance.verification import repair_site_files, repair_stored_files
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.releases import create_release_store, write_release
 from fedmatch.site.storage.replays import create_loss_error, write_replay_failures
 from fedmatch.site.storage.segments import create_audit_store, encode_line, write_logged_lines
-from fedmatch.site.storage.stores import repair_site_files, repair_stored_files
 from fedmatch.transport.config import NodeConfig
 from tests.archives.archive import extract_archive
 from tests.archives.exports import assert_same_export

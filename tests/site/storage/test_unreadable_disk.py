@@ -12,8 +12,8 @@ import pytest
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
+from fedmatch.site.state.identity import end_restored_state
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.restores import end_restored_state
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.tombstones import write_run_tombstone
 from tests.archives.archive import extract_archive

@@ -13,11 +13,11 @@ from fedmatch.deploy.diagnosis import diagnose_node
 from fedmatch.errors import UnavailableError
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.removal import remove_runs
+from fedmatch.site.governance.verification import repair_stored_files
+from fedmatch.site.state.identity import claim_mirror
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.ownership import claim_mirror
 from fedmatch.site.storage.runs import RunStorage
-from fedmatch.site.storage.stores import repair_stored_files
 from tests.archives.archive import extract_archive
 from tests.site.sites import remove_servers
 

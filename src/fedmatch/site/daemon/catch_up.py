@@ -9,13 +9,13 @@ from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.replication.ledger import Ledger
 from fedmatch.replication.site_state import SiteCatchUp
 from fedmatch.site.daemon.restrictions import RestrictionTracker
-from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.restores import (
+from fedmatch.site.state.identity import (
     end_restored_state,
     is_restored,
     mark_tombstones_regained,
     may_lack_tombstones,
 )
+from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.storage.continuity import delete_ctime_marker, has_valid_ctime_marker, is_copy, read_ctime_marker_inode
 from fedmatch.transport.membership import MembershipStore
 

@@ -31,9 +31,9 @@ from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.replays import ReplayQueue
 from fedmatch.site.daemon.run_checks import RunChecks, RunInputs
 from fedmatch.site.daemon.selection import SelectionResolver
+from fedmatch.site.daemon.site_state import SiteState, Transaction, await_all
 from fedmatch.site.governance.egress import get_step_output
-from fedmatch.site.state.site_state import SiteState, Transaction, await_all
-from fedmatch.site.storage.log_segments import AdmissionEntry, CheckpointEntry
+from fedmatch.site.state.log_segments import AdmissionEntry, CheckpointEntry
 from fedmatch.site.storage.replays import find_replay_obstacle
 from fedmatch.site.storage.runs import create_result
 

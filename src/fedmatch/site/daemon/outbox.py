@@ -8,11 +8,11 @@ from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.site.daemon.permissions import Permissions
 from fedmatch.site.daemon.registry import DatasetRegistry
+from fedmatch.site.daemon.site_state import SiteState, Transaction
 from fedmatch.site.governance.audit import AuditEntry
 from fedmatch.site.governance.egress import Egress, OutgoingMessage, check_control_message, get_step_output
 from fedmatch.site.governance.message_rules import get_message_rule
-from fedmatch.site.state.site_state import SiteState, Transaction
-from fedmatch.site.storage.log_segments import AuditLineEntry
+from fedmatch.site.state.log_segments import AuditLineEntry
 from fedmatch.site.storage.segments import encode_line
 
 _BLOCKING_KINDS = "release", "alignment", "populations"

@@ -33,10 +33,10 @@ from fedmatch.site.governance.restriction_keys import (
     select_removed_versions,
     sort_directories,
 )
+from fedmatch.site.state.identity import ensure_directory_id, record_directory_user
 from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
 from fedmatch.site.storage.generations import store_reported_generations
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.restores import ensure_directory_id, record_directory_user
 from fedmatch.site.storage.tombstones import DatasetRemoval, write_run_tombstone, write_tombstone
 from fedmatch.storage.files import write_file
 

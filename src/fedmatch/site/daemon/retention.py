@@ -8,8 +8,8 @@ from fedmatch.errors import PolicyError
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.governance.retention import expire_runs, remove_superseded_datasets
+from fedmatch.site.state.identity import is_restored
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.restores import is_restored
 
 _LOGGER = logging.getLogger(__name__)
 _FIRST_DELAY_SECONDS, _INTERVAL_SECONDS = 600.0, 3600.0

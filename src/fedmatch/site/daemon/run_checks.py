@@ -13,7 +13,7 @@ from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.selection import SelectionResolver
-from fedmatch.site.state.site_state import SiteState
+from fedmatch.site.daemon.site_state import SiteState
 
 
 class RunInputs(NamedTuple):

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from fedmatch.errors import FedmatchError
-from fedmatch.site.storage.mirror import MirroredStore
+from fedmatch.site.state.blobs import MirroredStore
 
 _LOGGER = logging.getLogger(__name__)
 _MIN_SCAN_DELAY_SECONDS = 2.0

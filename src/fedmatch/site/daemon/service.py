@@ -30,15 +30,15 @@ from fedmatch.site.daemon.releases import ReleaseHandler
 from fedmatch.site.daemon.runs import RunQueue
 from fedmatch.site.daemon.scrubber import Scrubber
 from fedmatch.site.daemon.selection import SelectionResolver
+from fedmatch.site.daemon.site_state import SiteState
 from fedmatch.site.daemon.workers.pool import WorkerPool
 from fedmatch.site.governance.message_rules import get_message_rule
+from fedmatch.site.governance.verification import list_stores
 from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.migration.successors import replace_weak_floors
-from fedmatch.site.state.site_state import SiteState
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.replays import write_replay_failures
-from fedmatch.site.storage.stores import list_stores
 from fedmatch.system import count_cores, get_default_thread_count
 from fedmatch.transport.events import wait_for_event
 

@@ -14,7 +14,7 @@ from fedmatch.protocol.atlas import MapTable, PopulationRequest
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRequest, Signed
 from fedmatch.protocol.releases import ReleaseContent
-from fedmatch.site.daemon.registry import DatasetRegistry
+from fedmatch.site.governance.policy import RunAuthority
 
 
 class AtlasDataset(NamedTuple):
@@ -65,7 +65,7 @@ def get_table(release: PlainPopulations) -> MapTable:
     return next(table for table, release_type in PLAIN_TABLES.items() if type(release) is release_type)
 
 
-def _authorize_runs(registry: DatasetRegistry, dataset: AtlasDataset) -> PreparedDataset:
+def _authorize_runs(registry: RunAuthority, dataset: AtlasDataset) -> PreparedDataset:
     """Apply the checks of any release to every run: the parties, the floors and the withdrawals."""
     for request in dataset.requests:
         prepared = registry.authorize_run(request, is_finished=True)
@@ -74,7 +74,7 @@ def _authorize_runs(registry: DatasetRegistry, dataset: AtlasDataset) -> Prepare
     return prepared
 
 
-def authorize_summary(registry: DatasetRegistry, dataset: AtlasDataset) -> PreparedDataset:
+def authorize_summary(registry: RunAuthority, dataset: AtlasDataset) -> PreparedDataset:
     """Raise `PolicyError` or `RejectionError` unless the policy lets the dataset's summary leave."""
     if not registry.get_rules(dataset.requests[0]).atlas_embedding:
         raise PolicyError("the policy lacks atlas_embedding = true")
@@ -82,7 +82,7 @@ def authorize_summary(registry: DatasetRegistry, dataset: AtlasDataset) -> Prepa
 
 
 def authorize_populations(
-    registry: DatasetRegistry, dataset: AtlasDataset, request: PopulationRequest
+    registry: RunAuthority, dataset: AtlasDataset, request: PopulationRequest
 ) -> tuple[PreparedDataset, populations.MapQuery]:
     """Like `authorize_summary`. Labels and means also need what their release to a partner or to the shards needs."""
     rules, table, features = registry.get_rules(dataset.requests[0]), request.table, request.features
@@ -109,13 +109,13 @@ def _count_populations(dataset: PreparedDataset) -> int:
     return int(get_shared_populations(dataset).max()) + 1
 
 
-def check_summary(registry: DatasetRegistry, release: PlainSummary) -> None:
+def check_summary(registry: RunAuthority, release: PlainSummary) -> None:
     count = _count_populations(authorize_summary(registry, release.dataset))
     if not is_valid_summary(decode_arrays(release.content.arrays), len(release.dataset.requests), count):
         raise RejectionError("failed", "the summary does not fit its schema")
 
 
-def check_populations(registry: DatasetRegistry, release: PlainPopulations) -> None:
+def check_populations(registry: RunAuthority, release: PlainPopulations) -> None:
     dataset, content, table = release.dataset, release.content, get_table(release)
     prepared, query = authorize_populations(registry, dataset, msgspec.structs.replace(release.request, table=table))
     if query.table != table or not set(content.feature_names).issubset(query.features):

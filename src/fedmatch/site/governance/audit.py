@@ -11,9 +11,10 @@ import msgspec
 
 from fedmatch.errors import NotFoundError
 from fedmatch.protocol.prefixes import expand_run_id
+from fedmatch.site.state.log_segments import TIME_FORMAT
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import list_site_run_ids
-from fedmatch.site.storage.segments import TIME_FORMAT, create_audit_store, encode_line, read_audit_segments
+from fedmatch.site.storage.segments import create_audit_store, encode_line, read_audit_segments
 
 _ERASURE_KINDS = ("run-removal", "dataset-removal", "withdrawal")
 

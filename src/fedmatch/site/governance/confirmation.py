@@ -23,9 +23,7 @@ from fedmatch.site.governance.restriction_keys import (
     read_dataset_removals,
     sort_directories,
 )
-from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.records import read_site_record
-from fedmatch.site.storage.restores import (
+from fedmatch.site.state.identity import (
     has_regained_tombstones,
     is_restored,
     list_shared_directories,
@@ -33,6 +31,8 @@ from fedmatch.site.storage.restores import (
     read_user_id,
     recover_directory_id,
 )
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.records import read_site_record
 from fedmatch.storage.continuity import has_valid_ctime_marker
 from fedmatch.storage.files import is_locked, is_serving
 from fedmatch.transport.servers import ServerPool

@@ -18,7 +18,6 @@ from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest, decode_re
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.releases.interfaces import REFUSAL_CAUSES
 from fedmatch.releases.kinds import KINDS, validate_content
-from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.atlas_releases import (
     PlainPopulations,
     PlainSummary,
@@ -28,6 +27,7 @@ from fedmatch.site.governance.atlas_releases import (
 )
 from fedmatch.site.governance.audit import AuditEntry
 from fedmatch.site.governance.message_rules import PlainRelease, get_message_rule
+from fedmatch.site.governance.policy import RunAuthority
 
 _SENT_BYTES = Counter("fedmatch_released_bytes", "Bytes that have left this site, by kind.", ["kind"])
 
@@ -52,7 +52,7 @@ class AuditSink(Protocol):
 
 
 class Egress:
-    def __init__(self, directory: Path, site: str, registry: DatasetRegistry, audit_log: AuditSink) -> None:
+    def __init__(self, directory: Path, site: str, registry: RunAuthority, audit_log: AuditSink) -> None:
         self._directory, self._site, self._registry, self._audit_log = directory, site, registry, audit_log
 
     def authorize_message(

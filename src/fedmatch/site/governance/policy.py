@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, Literal
+from typing import TYPE_CHECKING, Annotated, Any, Literal, Protocol
 
 import msgspec
 
@@ -265,6 +265,14 @@ class Policy(Rules, frozen=True, forbid_unknown_fields=True):
                 "it, and set format_version = 2"
             )
         return notices
+
+
+class RunAuthority(Protocol):
+    """Applies the current policy, and the withdrawals, to the dataset that a run uses at this site."""
+
+    def authorize_run(self, request: RunRequest, *, is_finished: bool = False) -> "PreparedDataset": ...
+
+    def get_rules(self, request: RunRequest) -> Rules: ...
 
 
 @lru_cache(maxsize=256)

@@ -12,10 +12,10 @@ from fedmatch.protocol.restrictions import (
     Restriction,
 )
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.state.identity import read_directory_id
 from fedmatch.site.storage.catalog import Registration, convert_to_generation, list_registrations
 from fedmatch.site.storage.generations import compute_subject
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.restores import read_directory_id
 from fedmatch.site.storage.tombstones import DatasetRemoval, read_tombstones
 
 

@@ -21,10 +21,10 @@ from fedmatch.replication.ledger import Ledger
 from fedmatch.replication.quorum import intersects_majorities
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.donors.tokens import read_withdrawal_keys
+from fedmatch.site.state.identity import has_regained_tombstones, is_restored
 from fedmatch.site.storage.generations import store_reported_generations
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record
-from fedmatch.site.storage.restores import has_regained_tombstones, is_restored
 from fedmatch.storage.continuity import has_valid_ctime_marker
 from fedmatch.storage.files import LOCK_FILE_NAME
 from fedmatch.transport.membership import MembershipStore

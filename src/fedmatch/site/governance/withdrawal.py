@@ -17,10 +17,10 @@ from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.donors.tokens import GENERATION_SCOPE, read_withdrawal_keys, select_reported_ids
 from fedmatch.site.governance.staleness import fetch_withdrawal_keys
 from fedmatch.site.migration.tokens import resolve_old_keys
+from fedmatch.site.state.identity import is_restored
 from fedmatch.site.storage.catalog import find_registration, read_registration
 from fedmatch.site.storage.datasets import lock_withdrawals
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.restores import is_restored
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.tombstones import write_tombstone
 

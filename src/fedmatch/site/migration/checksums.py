@@ -11,6 +11,8 @@ from fedmatch.datasets.prepared import MANIFEST_NAME, PreparedDataset
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
 from fedmatch.site.donors.registry import list_withdrawals
+from fedmatch.site.state.blobs import MirroredStore
+from fedmatch.site.state.content import write_copies
 from fedmatch.site.storage.catalog import (
     Registration,
     create_catalog_store,
@@ -19,10 +21,8 @@ from fedmatch.site.storage.catalog import (
     write_registration,
 )
 from fedmatch.site.storage.columns import create_column_store
-from fedmatch.site.storage.content import write_copies
 from fedmatch.site.storage.datasets import get_dataset_directories, lock_datasets, open_copies, repair_dataset
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.segments import LOG_SUFFIX, create_audit_store
 from fedmatch.storage.files import lock_file, write_file

@@ -11,8 +11,8 @@ from fedmatch.arrays import Array, decode_arrays
 from fedmatch.errors import InputError
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.donors.records import DEFAULT_COHORT, DonorId
+from fedmatch.site.state.blobs import HEX_NAME_PATTERN
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import HEX_NAME_PATTERN
 from fedmatch.site.storage.tombstones import Tombstone, read_tombstones
 
 

@@ -1,1 +1,1 @@
-"""What a serving site changes while it takes part in runs: its write-ahead log, and the state that the log backs."""
+"""How a site keeps anything durably on two disks: the stored kinds, mirrored files, the log, and its own identity."""

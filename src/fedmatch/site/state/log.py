@@ -17,8 +17,7 @@ from typing import NamedTuple
 
 from prometheus_client import Summary
 
-from fedmatch.site.storage.log_segments import CheckpointEntry, Entry, LogSegments, encode_frame
-from fedmatch.site.storage.segments import TIME_FORMAT
+from fedmatch.site.state.log_segments import TIME_FORMAT, CheckpointEntry, Entry, LogSegments, encode_frame
 from fedmatch.storage.files import delete_path, overwrite_ranges, sync_path, write_at_offset
 
 _MAX_SEGMENT_BYTES = 16 << 20

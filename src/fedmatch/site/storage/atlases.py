@@ -2,8 +2,8 @@
 
 from fedmatch.protocol.atlas import AtlasAlignment, AtlasRecord
 from fedmatch.site.state import kinds
+from fedmatch.site.state.blobs import MirroredStore, create_content_store
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import MirroredStore, create_content_store
 
 
 def create_atlas_store(layout: SiteLayout) -> MirroredStore[AtlasRecord]:

@@ -25,8 +25,8 @@ from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import Side
 from fedmatch.site.state import kinds
+from fedmatch.site.state.blobs import MirroredStore, create_store
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import MirroredStore, create_store
 from fedmatch.site.storage.shared_values import extract_shared_values, resolve_reference
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, read_tombstones
 from fedmatch.synthetic.sites import SyntheticSite

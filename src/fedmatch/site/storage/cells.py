@@ -14,6 +14,7 @@ from fedmatch.datasets.store.files import is_copy_intact
 from fedmatch.datasets.store.manifest import Manifest, Partition
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.state import kinds
+from fedmatch.site.state.blobs import MirroredStore, create_store
 from fedmatch.site.storage.catalog import (
     Registration,
     list_all_registrations,
@@ -29,7 +30,6 @@ from fedmatch.site.storage.datasets import (
     read_withdrawn_rows,
 )
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import MirroredStore, create_store
 from fedmatch.storage.files import create_directory, delete_path, sync_path, write_file
 
 if TYPE_CHECKING:

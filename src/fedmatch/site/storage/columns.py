@@ -14,9 +14,9 @@ from fedmatch.protocol.spec import CellFilter
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.releases.interfaces import LabelledColumn
 from fedmatch.site.state import kinds
-from fedmatch.site.storage.content import read_content, write_content
+from fedmatch.site.state.blobs import MirroredStore, create_content_store
+from fedmatch.site.state.content import read_content, write_content
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import MirroredStore, create_content_store
 
 
 class _FrozenArrays(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -18,9 +18,9 @@ from fedmatch.errors import InputError
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.donors.records import ErasedCells
 from fedmatch.site.donors.registry import list_withdrawals
+from fedmatch.site.state.blobs import MirroredStore
 from fedmatch.site.storage.columns import create_column_store
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.tombstones import read_tombstones
 from fedmatch.storage.files import copy_file, create_directory, inherit_owner, lock_file, sync_path, write_file

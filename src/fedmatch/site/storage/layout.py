@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from fedmatch.errors import InputError, UnavailableError, is_transient_error
 from fedmatch.site.state import kinds
-from fedmatch.site.storage.volumes import open_volume, record_mount_points
+from fedmatch.site.state.identity import open_volume, record_mount_points
 from fedmatch.storage.files import open_descriptor
 from fedmatch.transport.config import CONFIG_FILE, NodeConfig, load_node_config
 

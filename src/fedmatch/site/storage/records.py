@@ -16,9 +16,9 @@ from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Cursor, Page
 from fedmatch.protocol.records import RunRecord, merge_records
 from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.site.state import kinds
+from fedmatch.site.state.blobs import FileStatus, MirroredStore, create_content_store
+from fedmatch.site.state.log_segments import LogSegments
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.log_segments import LogSegments
-from fedmatch.site.storage.mirror import FileStatus, MirroredStore, create_content_store
 
 _LOCK_COUNT = 64
 _MERGED_TIME_SETTING = "mirror_merged_time"

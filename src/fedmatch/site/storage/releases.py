@@ -12,9 +12,9 @@ from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.interfaces import ReceivedRelease
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.state import kinds
-from fedmatch.site.storage.content import read_content
+from fedmatch.site.state.blobs import HEX_NAME_PATTERN, MirroredStore, create_content_store
+from fedmatch.site.state.content import read_content
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import HEX_NAME_PATTERN, MirroredStore, create_content_store
 
 
 class ReleaseHeader(msgspec.Struct, frozen=True):

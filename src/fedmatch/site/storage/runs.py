@@ -14,10 +14,10 @@ from fedmatch.protocol.records import OutcomeStage, RunRecord
 from fedmatch.results.encoding import count_redactable_values, decode_result, encode_result, redact_cells
 from fedmatch.results.version_1 import merge_final_state
 from fedmatch.site.state import kinds
-from fedmatch.site.storage.content import encode_content, read_content, write_content, write_copies
+from fedmatch.site.state.blobs import create_content_store, create_store
+from fedmatch.site.state.content import encode_content, read_content, write_content, write_copies
+from fedmatch.site.state.log_segments import LogSegments
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.log_segments import LogSegments
-from fedmatch.site.storage.mirror import create_content_store, create_store
 from fedmatch.storage.files import create_directory, delete_path, inherit_owner, sync_path
 
 _LOGGER = logging.getLogger(__name__)
@@ -72,7 +72,9 @@ class RunStorage:
         This also migrates the results of format version 1, because they have no copy in the mirror.
         """
         disks = self._layout.data_directory, self._layout.mirror_directory
-        roots = [root for kind in kinds.KINDS if kind.owner == "site" for root in kind.get_roots(self._layout)]
+        own_kinds = [kind for kind in kinds.KINDS if kind.owner == "site"]
+        roots = [disk / kind.name for kind in own_kinds for disk in disks]
+        roots += [self._layout.directory / kind.name for kind in own_kinds if "node" in kind.copies]
         paths = [path for disk in disks for path in disk.glob(".*.tmp") if not path.is_dir()]
         for path in paths + [path for root in roots for path in root.rglob(".*.tmp")]:
             with _log_disk_error(path):

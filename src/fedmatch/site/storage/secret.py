@@ -15,8 +15,8 @@ from fedmatch.errors import InputError
 from fedmatch.protocol.spec import SIDES
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.state import kinds
+from fedmatch.site.state.blobs import MirroredStore, create_content_store
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import MirroredStore, create_content_store
 from fedmatch.site.storage.records import list_site_records
 from fedmatch.storage.files import create_directory, lock_file, write_file
 

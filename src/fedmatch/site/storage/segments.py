@@ -10,13 +10,11 @@ import msgspec
 
 from fedmatch.checksums import append_checksum, has_invalid_checksum, has_valid_checksum
 from fedmatch.site.state import kinds
+from fedmatch.site.state.blobs import MirroredStore, create_store
+from fedmatch.site.state.log_segments import AuditLineEntry, LogSegments
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.log_segments import AuditLineEntry, LogSegments
-from fedmatch.site.storage.mirror import MirroredStore, create_store
 
 Lines = tuple[bytes, ...]
-TIME_FORMAT = "%Y%m%dT%H%M%S%f"
-"""Starts the name of each segment."""
 LOG_SUFFIX = ".log.jsonl"
 """Follows the name of the segment of the write-ahead log."""
 

@@ -16,8 +16,8 @@ import msgspec
 
 from fedmatch.errors import InputError
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.state.blobs import MirroredStore
 from fedmatch.site.storage.layout import REMOVED_RUNS, SiteLayout
-from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.storage.files import create_directory, replace_file, write_file
 
 

@@ -18,10 +18,12 @@ from fedmatch.errors import InputError
 from fedmatch.protocol.instructions import Checkpoint
 from fedmatch.protocol.records import RUN_ID_LENGTH, RunRecord, merge_records
 from fedmatch.site.state import kinds
-from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.state.kinds import Directories
 from fedmatch.storage.files import overwrite_ranges
 
 FORMAT_VERSION = 1
+TIME_FORMAT = "%Y%m%dT%H%M%S%f"
+"""Starts the name of each segment, also of the audit log."""
 _SUFFIX = ".wal"
 _MAGIC = b"FDML"
 _FIELDS = struct.Struct(f"<4sBB{RUN_ID_LENGTH}sII")
@@ -113,7 +115,7 @@ def merge_entries(entries: Iterable[Entry]) -> dict[str, RunRecord]:
 
 
 class LogSegments:
-    def __init__(self, layout: SiteLayout) -> None:
+    def __init__(self, layout: Directories) -> None:
         self.roots = kinds.LOG.get_roots(layout)
 
     def get_paths(self, name: str) -> list[Path]:

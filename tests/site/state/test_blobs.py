@@ -6,8 +6,8 @@ from functools import partial
 import msgspec
 import pytest
 
-from fedmatch.site.storage.content import read_content, write_content
-from fedmatch.site.storage.mirror import MirroredStore
+from fedmatch.site.state.blobs import MirroredStore
+from fedmatch.site.state.content import read_content, write_content
 
 
 class Item(msgspec.Struct, frozen=True):

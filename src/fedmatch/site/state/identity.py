@@ -1,10 +1,19 @@
-"""Whether a site's directories come from a backup or a copy, and may therefore lack later erasures."""
+"""Whether a site's directories are its own and current.
 
-from collections.abc import Callable
+A copy or a restored backup may lack later erasures. Two sites that share a directory would replace each other's half of
+a result. A volume that is not mounted looks like an empty disk, and a mount hides the files below it from erasures.
+"""
+
+import os
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from fedmatch.site.storage.layout import SiteLayout
+import msgspec
+
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.site.state.content import read_content, write_content
+from fedmatch.site.state.kinds import Directories
 from fedmatch.storage.continuity import (
     count_ctime_marker_links,
     delete_ctime_marker,
@@ -16,6 +25,7 @@ from fedmatch.storage.continuity import (
     write_ctime_marker,
 )
 from fedmatch.storage.files import create_directory, write_file
+from fedmatch.storage.mount_points import find_mount_point, pin_mount_point
 
 _NODE_MARKER_DIRECTORY = ".continuity"
 """It holds the ctime marker that stands for the node directory, whose own is the steward's confirmation."""
@@ -23,6 +33,11 @@ _TOMBSTONE_MARKER_DIRECTORY = f"{_NODE_MARKER_DIRECTORY}/tombstones"
 _ID_MARKER_DIRECTORY = f"{_NODE_MARKER_DIRECTORY}/id"
 _USER_FILE = ".directory-id"
 """In an external mirror or data directory: the id of the node directory that has served with it last, and its inode."""
+_DATA_PREFIX, _MIRROR_PREFIX = ".data-of-", ".mirror-of-"
+"""A marker is empty and has the site's name in its own, so it has no content that could become corrupt."""
+_DESCRIPTIONS = {_DATA_PREFIX: "data directory", _MIRROR_PREFIX: "mirror"}
+_MOUNT_POINTS_FILE = "mount-points"
+"""In the node directory. It describes this machine, so a backup omits it."""
 
 
 def _holds_for_any(predicate: Callable[[Path], bool], *directories: Path) -> bool:
@@ -33,7 +48,7 @@ def _holds_for_any(predicate: Callable[[Path], bool], *directories: Path) -> boo
     return False
 
 
-def is_restored(layout: SiteLayout) -> bool:
+def is_restored(layout: Directories) -> bool:
     """Return whether the site was restored or copied, and has neither caught up nor been confirmed by its steward.
 
     `fedmatch restore` leaves an invalid ctime marker in the node directory, and `site confirm-withdrawals` a valid one.
@@ -47,18 +62,18 @@ def is_restored(layout: SiteLayout) -> bool:
     return is_from_backup or is_copy(layout.data_directory)
 
 
-def has_regained_tombstones(layout: SiteLayout) -> bool:
+def has_regained_tombstones(layout: Directories) -> bool:
     """Return whether this restored directory, and not its original, has served and applied its servers' keys."""
     return _holds_for_any(has_valid_ctime_marker, layout.directory / _TOMBSTONE_MARKER_DIRECTORY)
 
 
-def mark_tombstones_regained(layout: SiteLayout) -> None:
+def mark_tombstones_regained(layout: Directories) -> None:
     if is_restored(layout) and not has_regained_tombstones(layout):
         create_directory(directory := layout.directory / _TOMBSTONE_MARKER_DIRECTORY)
         write_ctime_marker(directory)
 
 
-def read_directory_id(layout: SiteLayout) -> bytes | None:
+def read_directory_id(layout: Directories) -> bytes | None:
     """Return what tells this node directory from its original and its copies, or None if it has never served."""
     directory = layout.directory / _ID_MARKER_DIRECTORY
     with suppress(OSError):
@@ -66,13 +81,13 @@ def read_directory_id(layout: SiteLayout) -> bytes | None:
     return None
 
 
-def ensure_directory_id(layout: SiteLayout) -> None:
+def ensure_directory_id(layout: Directories) -> None:
     if read_directory_id(layout) is None:
         create_directory(directory := layout.directory / _ID_MARKER_DIRECTORY)
         write_ctime_marker(directory)
 
 
-def list_shared_directories(layout: SiteLayout) -> list[Path]:
+def list_shared_directories(layout: Directories) -> list[Path]:
     """Return the mirror and the data directory, each if it is outside this node directory or has been outside any."""
     return [
         directory
@@ -81,7 +96,7 @@ def list_shared_directories(layout: SiteLayout) -> list[Path]:
     ]
 
 
-def _read_id_with_inode(layout: SiteLayout) -> bytes:
+def _read_id_with_inode(layout: Directories) -> bytes:
     directory = layout.directory / _ID_MARKER_DIRECTORY
     return b"%b %d" % (read_ctime_marker_id(directory), read_ctime_marker_inode(directory))
 
@@ -92,7 +107,7 @@ def _read_user(directory: Path) -> bytes:
     return b""
 
 
-def record_directory_user(layout: SiteLayout) -> None:
+def record_directory_user(layout: Directories) -> None:
     for directory in list_shared_directories(layout):
         with suppress(OSError):  # One full disk must not leave the other without the id.
             # A file in an empty mount point would hide that its volume is missing.
@@ -105,7 +120,7 @@ def read_user_id(directory: Path) -> bytes | None:
     return _read_user(directory).partition(b" ")[0] or None
 
 
-def recover_directory_id(layout: SiteLayout) -> bytes | None:
+def recover_directory_id(layout: Directories) -> bytes | None:
     """Return the id if a shared directory has its inode. Unlike a copy, a `chown -R` keeps that, but not the ctime."""
     with suppress(OSError):
         has_hard_link_copy = count_ctime_marker_links(layout.directory / _ID_MARKER_DIRECTORY) > 1
@@ -115,14 +130,14 @@ def recover_directory_id(layout: SiteLayout) -> bytes | None:
     return None
 
 
-def may_lack_tombstones(layout: SiteLayout) -> bool:
+def may_lack_tombstones(layout: Directories) -> bool:
     """Return whether the site has a restored or copied directory, and none that it has used without interruption."""
     directories = layout.directory / _NODE_MARKER_DIRECTORY, layout.data_directory, layout.mirror_directory
     has_copy = is_restored(layout) or _holds_for_any(is_copy, *directories)
     return has_copy and not _holds_for_any(has_valid_ctime_marker, *directories)
 
 
-def end_restored_state(layout: SiteLayout) -> None:
+def end_restored_state(layout: Directories) -> None:
     """Mark the directories, which also makes later copies of them recognisable."""
     if not has_valid_ctime_marker(layout.data_directory):
         write_ctime_marker(layout.data_directory)
@@ -133,3 +148,67 @@ def end_restored_state(layout: SiteLayout) -> None:
                 write_ctime_marker(directory)
     for directory in filter(has_ctime_marker, (layout.directory, layout.directory / _TOMBSTONE_MARKER_DIRECTORY)):
         delete_ctime_marker(directory)
+
+
+def check_mirror_owner(layout: Directories, site: str) -> None:
+    """Raise `InputError` if the mirror or the data directory belongs to another site."""
+    for directory in (layout.data_directory, layout.mirror_directory):
+        for prefix, description in _DESCRIPTIONS.items():
+            for path in directory.glob(f"{prefix}*"):
+                if (owner := path.name.removeprefix(prefix)) != site:
+                    raise InputError(
+                        f"{directory} is the {description} of site {owner}; give site {site} its own directory. "
+                        f"If {owner} is this site's earlier name, delete {path}"
+                    )
+
+
+def claim_mirror(layout: Directories, site: str) -> None:
+    """Mark the mirror and the data directory as those of `site`."""
+    check_mirror_owner(layout, site)
+    for path in (layout.data_directory / f"{_DATA_PREFIX}{site}", layout.mirror_directory / f"{_MIRROR_PREFIX}{site}"):
+        with suppress(OSError):  # A full or read-only disk must not keep its site from starting.
+            if not path.exists():
+                create_directory(path.parent)
+                write_file(path)
+    check_mirror_owner(layout, site)  # Another site may have claimed it at the same time.
+    record_mount_points(layout.directory, (layout.data_directory, layout.mirror_directory))
+
+
+class _Volumes(msgspec.Struct, frozen=True):
+    mount_points: dict[bytes, bytes]
+    """By the resolved path of the data or mirror directory. "/" stands for the volume of the node directory."""
+
+
+def _find_own_mount_point(node_directory: Path, directory: Path) -> Path:
+    """Return "/" if the node directory lies below the same mount point, so that the record moves with the files."""
+    mount_point = find_mount_point(directory)
+    return Path("/") if node_directory.resolve().is_relative_to(mount_point) else mount_point
+
+
+def record_mount_points(node_directory: Path, directories: Iterable[Path]) -> None:
+    mount_points = {bytes(item.resolve()): bytes(_find_own_mount_point(node_directory, item)) for item in directories}
+    path, volumes = node_directory / _MOUNT_POINTS_FILE, _Volumes(mount_points)
+    with suppress(OSError):  # A full disk must not keep the site from starting.
+        if read_content(path, _Volumes) != volumes:
+            write_content(path, volumes)
+
+
+def open_volume(node_directory: Path, directory: Path) -> None:
+    """Pin the mount point of `directory`. Raise `UnavailableError` if files could be hidden below a mount point."""
+    path = node_directory / _MOUNT_POINTS_FILE
+    volumes = read_content(path, _Volumes)
+    if recorded := volumes.mount_points.get(bytes(directory.resolve())) if volumes else None:
+        expected = Path(os.fsdecode(recorded))
+        # The listing comes first, because it triggers an automounter.
+        if not any(directory.glob("*")) and not os.path.ismount(expected):
+            raise UnavailableError(
+                f"the volume of {directory} is not mounted at {expected}. Mount it or a new one; to use the directory "
+                f"without a volume, delete {path}"
+            )
+        if expected in (actual := _find_own_mount_point(node_directory, directory)).parents:
+            raise UnavailableError(
+                f"a volume has been mounted at {actual} since the site used {directory}, and hides the earlier files "
+                f"from removals and withdrawals. Unmount it, move those files to the volume and mount it again; then "
+                f"delete {path}"
+            )
+    pin_mount_point(directory)

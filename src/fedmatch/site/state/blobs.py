@@ -12,9 +12,8 @@ from functools import partial, reduce
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
-from fedmatch.site.state.kinds import StoredKind
-from fedmatch.site.storage.content import encode_content, read_content, write_copies
-from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.state.content import encode_content, read_content, write_copies
+from fedmatch.site.state.kinds import Directories, StoredKind
 from fedmatch.storage.files import copy_file, create_directory, delete_path, lock_file
 
 HEX_NAME_PATTERN = "[0-9a-f]*"
@@ -134,7 +133,7 @@ class MirroredStore(Generic[_Content]):
 
 
 def create_store(
-    layout: SiteLayout, kind: StoredKind, read_copy: Callable[[Path], _Content | None], **options: Any
+    layout: Directories, kind: StoredKind, read_copy: Callable[[Path], _Content | None], **options: Any
 ) -> MirroredStore[_Content]:
     """`options` are further fields of `MirroredStore`."""
     roots, lock_path = kind.get_roots(layout), layout.directory / f"{kind.name}.lock"
@@ -142,7 +141,7 @@ def create_store(
 
 
 def create_content_store(
-    layout: SiteLayout,
+    layout: Directories,
     kind: StoredKind,
     content_type: type[_Content],
     merge_copies: Callable[[_Content, _Content], _Content] = _select_last_copy,

@@ -9,6 +9,7 @@ from fedmatch.datasets.prepared import MANIFEST_NAME
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.site.migration.checksums import add_new_copies
 from fedmatch.site.state import kinds
+from fedmatch.site.state.blobs import MirroredStore
 from fedmatch.site.storage.atlases import create_alignment_store, create_atlas_store
 from fedmatch.site.storage.catalog import create_catalog_store, list_all_registrations
 from fedmatch.site.storage.cells import create_cell_store, list_referenced_names
@@ -21,7 +22,6 @@ from fedmatch.site.storage.datasets import (
     open_copies,
 )
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.releases import create_release_store
 from fedmatch.site.storage.runs import RunStorage

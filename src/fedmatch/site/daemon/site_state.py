@@ -18,11 +18,11 @@ from fedmatch.errors import FedmatchError
 from fedmatch.protocol.instructions import Checkpoint
 from fedmatch.protocol.messages import Cursor
 from fedmatch.protocol.records import OutcomeStage, RunRecord, merge_records
+from fedmatch.site.daemon.record_view import RecordView
+from fedmatch.site.state.blobs import MirroredStore
+from fedmatch.site.state.content import write_copies
 from fedmatch.site.state.log import Segment, WriteAheadLog
-from fedmatch.site.state.records import RecordView
-from fedmatch.site.storage.content import write_copies
-from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.log_segments import (
+from fedmatch.site.state.log_segments import (
     AdmissionEntry,
     AuditLineEntry,
     CheckpointEntry,
@@ -31,7 +31,7 @@ from fedmatch.site.storage.log_segments import (
     RecordEntry,
     merge_entries,
 )
-from fedmatch.site.storage.mirror import MirroredStore
+from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import SiteLedger, needs_mirror
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.segments import create_audit_store, write_logged_lines
