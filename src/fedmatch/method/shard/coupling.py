@@ -6,19 +6,19 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.assignment.solver import find_best_dots, solve_assignment
+from fedmatch.assignment.dense import MAX_COST, DenseMatching, DotMatrix
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.sampling import get_round_sample_size
-from fedmatch.method.wire import encode_values
+from fedmatch.method.wire import decode_values, encode_values
 from fedmatch.numerics.elementary import compute_logarithm
 from fedmatch.numerics.kernels import compile_kernel
 from fedmatch.numerics.sampling import draw_sample, draw_uniform
 from fedmatch.numerics.vectors import freeze_array
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Parameters
 
-_NORM = 1400
-"""The norm of an encoded unit vector. With its two bias coordinates it stays within the solver's limit."""
-_MAX_BIAS = 1.3
+_NORM = 104
+"""Of an encoded unit vector. Rounding up to 256 coordinates keeps it within the solver's limit."""
+_MAX_BATCH_SIZE = 1024
 _COPIES_PER_ROW = 6
 _NOMINAL_LEVEL = 0.4
 """The fraction of a meta-cell's copies that are matched if both sites have the same composition."""
@@ -42,12 +42,9 @@ class Coupling(NamedTuple):
 
 @compile_kernel
 def _encode_copies(vectors: Array, rows: Array, random_bytes: Array, step: np.float32) -> Array:
-    """Return the directions of `vectors[rows]` after adding `step` times a signed random byte to each coordinate.
-
-    The two last coordinates are 0, and reserved for the biases.
-    """
+    """Return the directions of `vectors[rows]` after adding `step` times a signed random byte to each coordinate."""
     dimension = vectors.shape[1]
-    copies, values = np.zeros((len(rows), dimension + 2), np.int16), np.empty(dimension, np.float32)
+    copies, values = np.zeros((len(rows), dimension), np.int8), np.empty(dimension, np.float32)
     for index in range(len(rows)):
         vector, noise, square = vectors[rows[index]], random_bytes[index * dimension :], 0
         for axis in range(dimension):
@@ -71,32 +68,36 @@ def _draw_copies(sample: Sample, count: int, seed: list[int]) -> tuple[Array, Ar
     return rows, copies, -METHOD.capacity_penalty * compute_logarithm(levels / _NOMINAL_LEVEL)
 
 
+def _match_batch(vectors: list[Array], biases: list[Array], reference_step: int) -> DenseMatching:
+    """The threshold is mostly local, so that populations whose best partners are less similar keep their pairs."""
+    matrix, costs = DotMatrix(*vectors), []
+    for maxima, side_biases in zip(matrix.find_maxima(reference_step), biases, strict=True):
+        best = decode_values(maxima, _NORM**2)
+        typical = np.sort(best)[len(best) // 2]
+        thresholds = (typical + METHOD.local_threshold_weight * (best - typical)) / 2 - side_biases
+        costs.append(encode_values(thresholds, _NORM**2, np.int16).clip(-MAX_COST, MAX_COST))
+    return matrix.match_rows(*costs)
+
+
 def couple_samples(samples: list[Sample], parameters: Parameters, round_index: int) -> Coupling:
-    """Solve one assignment between equally many copies of the rows of both `samples`.
+    """Match equally many copies of the rows of both `samples`, in interleaved batches.
 
     Each further copy of a row has a lower bias, logarithmic in its level, which is the Kullback-Leibler penalty of
     unbalanced transport. A population can therefore be many times larger at one site, or have no pair at all.
     """
     row_count = max(len(sample.masses) for sample in samples)
-    # Only a small sample needs more copies than rows, so no `sample_size` can exceed the solver's row limit.
+    # Only a small sample needs more copies than rows.
     sample_size = min(parameters.sample_size or DEFAULT_SAMPLE_SIZE, DEFAULT_SAMPLE_SIZE)
     copy_count = max(row_count, min(_COPIES_PER_ROW * row_count, get_round_sample_size(sample_size, round_index)))
-
     copies = [_draw_copies(samples[side], copy_count, [parameters.seed, round_index, side]) for side in range(2)]
-    rows, vectors, biases = map(list, zip(*copies, strict=True))
+    rows, vectors, biases = zip(*copies, strict=True)
 
-    # The threshold is mostly local, so that populations whose best partners are less similar keep their pairs.
-    step = -(-copy_count // _REFERENCE_COUNT)
-    for side_index in range(2):
-        best = find_best_dots(vectors[side_index], vectors[1 - side_index][::step]).astype(np.float32) / _NORM**2
-        typical = np.median(best)
-        biases[side_index] -= (typical + METHOD.local_threshold_weight * (best - typical)) / 2
-    center = sum(float(np.median(values)) for values in biases) / 2
-    left, right = vectors
-    left[:, -2], right[:, -1] = (
-        encode_values(np.clip(values - center, -_MAX_BIAS, _MAX_BIAS), _NORM, np.int16) for values in biases
-    )
-    left[:, -1] = right[:, -2] = _NORM
-    assignment = solve_assignment(left, right, round(-2 * center * _NORM**2))
-    order = assignment.rank_pairs()
-    return Coupling((rows[0][assignment.rows[order]], rows[1][assignment.columns[order]]), assignment.mean_gap)
+    batch_count, reference_step = -(-copy_count // _MAX_BATCH_SIZE), -(-copy_count // _REFERENCE_COUNT)
+    pairs, gap = [], 0
+    for start in range(batch_count):
+        batch = slice(start, None, batch_count)
+        matching = _match_batch([side[batch] for side in vectors], [side[batch] for side in biases], reference_step)
+        pairs.append((rows[0][batch][matching.rows], rows[1][batch][matching.columns]))
+        gap += matching.gap
+    protein_rows, rna_rows = np.hstack(pairs)
+    return Coupling((protein_rows, rna_rows), gap / (_NORM**2 * copy_count))

@@ -1,0 +1,129 @@
+"""Partial matchings of small problems of any dimension, by a forward auction on the stored matrix.
+
+Prices start from 0 and rise in small steps, so this suits weights that are small after subtracting the costs.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.assignment.products import (
+    BLOCK_SIZE,
+    MAX_DOT,
+    WIDTH,
+    WORD_COUNT,
+    Ring,
+    add_rows,
+    compute_biases,
+    create_ring,
+    fill_values,
+    pack_blocks,
+    pad_vectors,
+    repeat_vector,
+)
+from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing
+
+MAX_DENSE_DIMENSION = 512
+MAX_COST = 6000
+"""In magnitude. It keeps every difference of a dot product and a price within int16."""
+EPSILON = 8
+_EXCLUDED_PRICE = MAX_DOT + MAX_COST
+
+
+class DenseMatching(NamedTuple):
+    rows: Array
+    columns: Array
+    gap: int
+    """The sum of feasible duals minus that of the pairs' weights; at most `EPSILON` for each pair."""
+
+
+@compile_borrowing
+def _fill_dots(words: Array, biases: Array, blocks: Array, ring: Ring, dots: Array) -> None:
+    slab_count = words.shape[1] // WORD_COUNT
+    for first_row in range(0, len(words), 2):
+        for half in range(2):
+            fill_values(dots[first_row + half], np.int64(-biases[first_row + half]))
+            for slab in range(slab_count):
+                repeat_vector(ring, half, slab * WIDTH, words[first_row + half, slab * WORD_COUNT :])
+        add_rows(blocks, ring.values, slab_count, dots[first_row], dots[first_row + 1])
+
+
+@compile_borrowing
+def _find_best_score(dots: Array, prices: Array) -> int:
+    best = np.int16(-32768)
+    for column in range(len(dots)):
+        best = max(best, np.int16(dots[column] - prices[column]))
+    return int(best)
+
+
+@compile_borrowing
+def _find_column(dots: Array, prices: Array, score: int) -> int:
+    last = np.int16(0)
+    for column in range(len(dots)):
+        last = max(last, np.int16(column if np.int16(dots[column] - prices[column]) == np.int16(score) else 0))
+    return int(last)
+
+
+@compile_borrowing
+def _find_best_scores(dots: Array, prices: Array, scores: Array) -> None:
+    for row in range(len(scores)):
+        scores[row] = _find_best_score(dots[row], prices)
+
+
+@compile_borrowing
+def _find_capped_maxima(dots: Array, caps: Array, maxima: Array) -> None:
+    for row in range(len(maxima)):
+        values, best = dots[row], np.int16(-MAX_DOT)
+        for column in range(len(caps)):
+            best = max(best, min(values[column], caps[column]))
+        maxima[row] = best
+
+
+@compile_borrowing
+def _place_bids(dots: Array, row_costs: Array, prices: Array, owners: Array) -> None:
+    """A column never loses its last bidder, so the price of an unmatched one is still its cost."""
+    for first_row in range(len(row_costs)):
+        row = np.int64(first_row)
+        while row >= 0:
+            best = _find_best_score(dots[row], prices)
+            if best <= row_costs[row]:
+                break
+            column = _find_column(dots[row], prices, best)
+            prices[column] = _EXCLUDED_PRICE
+            prices[column] = dots[row, column] - max(_find_best_score(dots[row], prices) - EPSILON, row_costs[row])
+            owners[column], row = row, np.int64(owners[column])
+
+
+class DotMatrix:
+    """The dot products of two non-empty int8 matrices of norms up to `MAX_NORM`; `right` has under 2**15 rows."""
+
+    def __init__(self, left: Array, right: Array) -> None:
+        row_count, column_count = self._shape = len(left), len(right)
+        if left.shape[1] > MAX_DENSE_DIMENSION or column_count > (1 << 15) - BLOCK_SIZE:
+            raise ValueError(f"the shapes {left.shape} and {right.shape} are too large for a stored matrix")
+        left = pad_vectors(left, row_count + row_count % 2, slice(row_count))
+        right = pad_vectors(right, column_count + -column_count % BLOCK_SIZE, slice(column_count))
+        self._dots = allocate_aligned((len(left), len(right)), np.int16)
+        _fill_dots(left.view(np.uint16), compute_biases(left), pack_blocks(right).ravel(), create_ring(), self._dots)
+
+    def find_maxima(self, step: int) -> tuple[Array, Array]:
+        """Return each row's maximum over every `step`-th column, and each column's over every `step`-th row."""
+        row_count, column_count = self._shape
+        caps, row_maxima = np.full(self._dots.shape[1], -MAX_DOT, np.int16), np.empty(row_count, np.int16)
+        caps[:column_count:step] = MAX_DOT
+        _find_capped_maxima(self._dots, caps, row_maxima)
+        return row_maxima, self._dots[:row_count:step, :column_count].max(axis=0)
+
+    def match_rows(self, row_costs: Array, column_costs: Array) -> DenseMatching:
+        """Maximise the sum of the pairs' weights, which are the dot products minus the int16 costs."""
+        prices, scores = allocate_aligned(self._dots.shape[1:], np.int16), np.empty_like(row_costs)
+        prices[:], prices[: len(column_costs)] = _EXCLUDED_PRICE, column_costs
+        owners = np.full(len(column_costs), -1, np.int32)
+        _place_bids(self._dots, row_costs, prices, owners)
+        _find_best_scores(self._dots, prices, scores)
+        rows = owners[columns := np.flatnonzero(owners >= 0)]
+        weights = self._dots[rows, columns].astype(np.int32) - row_costs[rows] - column_costs[columns]
+        row_duals = np.maximum(scores.astype(np.int32) - row_costs, 0)
+        column_duals = prices[: len(owners)].astype(np.int32) - column_costs
+        return DenseMatching(rows, columns, int(row_duals.sum() + column_duals.sum() - weights.sum()))
