@@ -13,7 +13,10 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks import DATA_DIRECTORY
-from fedmatch.assignment.solver import UNIT, find_best_dots, solve_assignment
+from fedmatch.assignment.scan import Scanner, ScanSettings
+from fedmatch.assignment.self_test import check_solver
+from fedmatch.assignment.solver import UNIT, solve_assignment
+from fedmatch.assignment.state import Side
 from fedmatch.synthetic.assignment import (
     SHARED_INPUT_NAMES,
     check_certificate,
@@ -48,10 +51,12 @@ def measure_solve(problem, repeat_count):
 
 
 def measure_kernel(options):
-    for dimension in (16, 32):
-        left, right = generate_clusters(np.random.default_rng(0), (8000, 60_000), dimension)
-        _, times = measure_calls(partial(find_best_dots, left, right), options.repeats)
-        yield {"dimension": dimension, "multiply_adds_per_second": len(left) * right.size / times["cpu_seconds"][0]}
+    """Scan vectors without clusters, of which no pruning spares a target."""
+    left, right = generate_clusters(np.random.default_rng(0), (8000, 60_000), 16, cluster_count=1, spread=1e3)
+    rows, columns = Side(left), Side(right)
+    arguments = columns.duals, ScanSettings(0), rows.entries, rows.get_partners()
+    _, times = measure_calls(partial(Scanner(rows.index, columns.index).find_maxima, *arguments), options.repeats)
+    yield {"multiply_adds_per_second": len(left) * right.size / times["cpu_seconds"][0]}
 
 
 def measure_shared_inputs(options):
@@ -105,9 +110,7 @@ def main():
     if unknown_sections := set(options.sections) - set(SECTIONS):
         parser.error(f"unknown sections: {', '.join(sorted(unknown_sections))}")
     configure_allocator()
-    warm_up_sides = generate_clusters(np.random.default_rng(0), (18_000, 18_000), 2)
-    solve_assignment(*warm_up_sides, UNIT - 2000)
-    find_best_dots(*warm_up_sides)
+    check_solver()
     for section in options.sections or SECTIONS:
         for record in SECTIONS[section](options):
             print(json.dumps({"section": section} | record), flush=True)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from fedmatch.assignment.solver import MAX_NORM, UNIT, VECTOR_NORM
+from fedmatch.assignment.solver import UNIT
 from fedmatch.synthetic.assignment import compute_optimum, generate_clusters
 
 
@@ -13,7 +13,7 @@ def generate_random_case(seed, max_size):
     sides = generate_clusters(
         generator,
         sizes,
-        generator.choice([1, 2, 3, 8, 15, 16, 17, 32, 33, 100, 512], p=[0.1] * 9 + [0.07, 0.03]),
+        generator.choice([1, 2, 3, 8, 15, 16, 16]),
         cluster_count=generator.integers(1, 30),
         spread=generator.choice([0, 0.003, 0.1, 0.3, 3]),
         imbalance=generator.choice([1, 3, 30]),
@@ -27,7 +27,7 @@ def generate_random_case(seed, max_size):
         if generator.random() < 0.2:
             vectors[generator.random(size) < generator.random()] = 0
         if generator.random() < 0.2:
-            vectors[:] = vectors * generator.uniform(0, (MAX_NORM - 30) / VECTOR_NORM, (size, 1))
+            vectors[:] = vectors * generator.uniform(0, 1, (size, 1))
     correlation = generator.choice([-500, -1.5, -0.5, 0, 0.3, 0.6, 0.8, 0.95, 0.9999, 1.5])
     return *sides, int(correlation * UNIT)
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from fedmatch.assignment.solver import UNIT, find_best_dots, solve_assignment
+from fedmatch.assignment.solver import UNIT, solve_assignment
 from fedmatch.assignment.threads import SCAN_THREADS, ScanThreads
 from fedmatch.synthetic.assignment import compute_digest, generate_clusters
 from tests.assignment.instances import generate_random_case
@@ -15,12 +15,10 @@ from tests.assignment.instances import generate_random_case
 
 @pytest.mark.parametrize("thread_count", [2, 7])
 def test_result_does_not_depend_on_the_thread_count(thread_count):
-    left, right = generate_clusters(np.random.default_rng(11), (9000, 8000), 20)
-    expected_digests, expected_dots = compute_case_digests(), find_best_dots(left, right)
+    expected_digests = compute_case_digests()
     SCAN_THREADS.set_thread_count(thread_count)
     try:
         assert compute_case_digests() == expected_digests
-        assert np.array_equal(find_best_dots(left, right), expected_dots)
     finally:
         SCAN_THREADS.set_thread_count(1)
 
@@ -40,7 +38,7 @@ def test_error_of_another_scan_thread_is_raised():
 
 def compute_case_digests():
     cases = [generate_random_case(seed, max_size=500) for seed in range(20)]
-    cases.append((*generate_clusters(np.random.default_rng(10), (6000, 7000), 20), UNIT // 2))
+    cases.append((*generate_clusters(np.random.default_rng(10), (6000, 7000), 16), UNIT // 2))
     return [compute_digest(solve_assignment(*case)) for case in cases]
 
 

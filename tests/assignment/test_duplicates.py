@@ -14,10 +14,10 @@ def repeat_vectors(vectors, copy_count):
 
 
 def test_classes_are_the_large_groups_of_equal_vectors():
-    (vectors,) = generate_clusters(np.random.default_rng(0), [500], 20)
+    (vectors,) = generate_clusters(np.random.default_rng(0), [500], 16)
     vectors[:100], vectors[100:110], vectors[110:113] = vectors[0], vectors[100], vectors[110]
     vectors[99, -1] += 1
-    side = Side(vectors, 0)
+    side = Side(vectors)
     indices = dict(zip(side.entries, side.order, strict=True))
     classes = [
         {indices[entry] for entry in members} for members in np.split(side.state.members, side.state.offsets[1:-1])
@@ -58,11 +58,8 @@ def test_copies_do_not_multiply_the_rescans(monkeypatch, copy_counts):
     assert count_scanned_entries(monkeypatch, *copies) < min(6 * 6000, count_scanned_entries(monkeypatch, *sides))
 
 
-EXCESS_RESCANS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="40 copies take up to 5.8 scans a vector")
-
-
 @pytest.mark.parametrize("copied_side", [0, 1])
-@pytest.mark.parametrize("copy_count", [pytest.param(40, marks=EXCESS_RESCANS), 1500])
+@pytest.mark.parametrize("copy_count", [40, 1500])
 def test_copies_take_fewer_than_five_scans_for_each_vector(monkeypatch, copied_side, copy_count):
     sides = list(generate_clusters(np.random.default_rng(1), (3000, 3000), 16))
     sides[copied_side] = repeat_vectors(sides[copied_side], copy_count)

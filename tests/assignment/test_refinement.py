@@ -31,5 +31,5 @@ def test_completion_keeps_the_pairs_and_adds_disjoint_ones(unfinished_auction):
 
 
 def test_ranks_equal_a_stable_descending_sort():
-    dots = np.random.default_rng(0).integers(-50, 50, 1000, np.int32)
-    assert np.array_equal(rank_dots(dots), np.argsort(-dots, kind="stable"))
+    dots = np.random.default_rng(0).integers(-50, 50, 1000, np.int16)
+    assert np.array_equal(rank_dots(dots), sorted(range(1000), key=lambda index: -dots[index]))

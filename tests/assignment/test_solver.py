@@ -2,7 +2,9 @@ import numpy as np
 import pytest
 
 from fedmatch.assignment import schedule
-from fedmatch.assignment.solver import MAX_SIZE, UNIT, VECTOR_NORM, find_best_dots, solve_assignment
+from fedmatch.assignment.dense import find_best_dots
+from fedmatch.assignment.self_test import check_solver
+from fedmatch.assignment.solver import MAX_SIZE, UNIT, VECTOR_NORM, solve_assignment
 from fedmatch.synthetic.assignment import SHARED_INPUT_NAMES, check_certificate, generate_clusters, load_shared_input
 from tests.assignment.instances import check_against_scipy, generate_random_case
 
@@ -17,13 +19,17 @@ def solve_and_check(left, right, threshold):
 @pytest.mark.parametrize("first_seed", range(0, 200, 50))
 def test_random_cases_agree_with_scipy(first_seed):
     for seed in range(first_seed, first_seed + 50):
-        solve_and_check(*generate_random_case(seed, max_size=700))
+        solve_and_check(*generate_random_case(seed, max_size=1500))
+
+
+def test_the_solver_computes_the_known_answer():
+    check_solver()
 
 
 @pytest.mark.parametrize("sizes", [(1, 1), (1, 3000), (3000, 1), (30, 5000), (1300, 1100), (1100, 1300)])
 @pytest.mark.parametrize("correlation", [-4, 0.8])
 def test_unequal_sizes_agree_with_scipy(sizes, correlation):
-    left, right = generate_clusters(np.random.default_rng(1), sizes, 20)
+    left, right = generate_clusters(np.random.default_rng(1), sizes, 16)
     result = solve_and_check(left, right, int(correlation * UNIT))
     assert correlation > -1 or len(result.rows) == min(sizes)
 
@@ -31,7 +37,7 @@ def test_unequal_sizes_agree_with_scipy(sizes, correlation):
 def count_recovered_rows():
     """Return the number of correct pairs between 3,000 vectors and a permuted copy."""
     generator = np.random.default_rng(2)
-    (left,) = generate_clusters(generator, [3000], 32, spread=1)
+    (left,) = generate_clusters(generator, [3000], 16, spread=1)
     permutation = generator.permutation(len(left))
     result = solve_assignment(left, left[permutation], UNIT // 2)
     return np.count_nonzero(permutation[result.columns] == result.rows)
@@ -70,8 +76,8 @@ def test_zero_rows_stay_unmatched_at_a_negative_threshold():
 
 @pytest.mark.parametrize("left", [np.zeros((0, 2)), np.zeros((5, 2)), np.tile([0, VECTOR_NORM], (1500, 1))])
 def test_nothing_above_the_threshold_gives_no_pairs(left):
-    right = np.tile(np.int16([VECTOR_NORM, 0]), (1200, 1))
-    result = solve_and_check(left.astype(np.int16), right, 0)
+    right = np.tile(np.int8([VECTOR_NORM, 0]), (1200, 1))
+    result = solve_and_check(left.astype(np.int8), right, 0)
     assert len(result.rows) == 0 and result.mean_gap == 0
 
 
@@ -104,14 +110,14 @@ def test_best_dots_are_exact():
 @pytest.mark.parametrize(
     ("left", "message"),
     [
-        (np.ones((3, 4), np.float32), "2-D int16"),
-        (np.ones(4, np.int16), "2-D int16"),
-        (np.ones((3, 5), np.int16), "same dimension"),
-        (np.ones((3, 513), np.int16), "must be within"),
-        (np.ones((MAX_SIZE + 1, 4), np.int16), "must be within"),
-        (np.full((3, 4), -32768, np.int16), "norm 65536"),
+        (np.ones((3, 4), np.float32), "2-D int8"),
+        (np.ones(4, np.int8), "2-D int8"),
+        (np.ones((3, 5), np.int8), "same dimension"),
+        (np.ones((3, 17), np.int8), "must be within"),
+        (np.ones((MAX_SIZE + 1, 4), np.int8), "must be within"),
+        (np.full((3, 4), -128, np.int8), "norm 256"),
     ],
 )
 def test_invalid_vectors_are_refused(left, message):
     with pytest.raises(ValueError, match=message):
-        solve_assignment(left, np.ones((3, 4), np.int16), 0)
+        solve_assignment(left, np.ones((3, 4), np.int8), 0)

@@ -290,11 +290,13 @@ def test_a_filter_on_myeloid_cells_finds_the_unknown_ones_of_the_partner(tissues
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the markers of some pDCs rule out the myeloid lineage")
 def test_a_filter_on_myeloid_cells_finds_partners_for_those_with_any_lineage_call(tissues, spleen):
-    """Release 0.4.0 met this limit."""
+    """Release 0.4.0 met the first limit, around which the share now varies with the seed."""
     protein, rna = spleen
     is_myeloid = [find_cells(tissue, "Mono", "Mph", "Neutro", "DC", "pDC") for tissue in spleen]
     run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=is_myeloid[0])
     assert compute_partner_shares(run, "protein", rna, is_myeloid[1])[is_myeloid[0]].mean() > 0.85
+    is_ruled_out = is_myeloid[0] & (protein.dataset.cell_lineage_masks & encode_lineages(["myeloid"]) == 0)
+    assert get_matched_share(run, "protein", is_ruled_out) > 0.5
 
 
 def test_a_missing_erythroid_lineage_leaves_the_unknown_dendritic_cells_matched(tissues, spleen):

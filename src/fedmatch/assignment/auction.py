@@ -6,59 +6,60 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.assignment.bidding import find_best_candidates, offer_targets, place_bids, release_violators
-from fedmatch.assignment.duplicates import place_class_bids
-from fedmatch.assignment.pruning import ScanSettings
-from fedmatch.assignment.scan import Scanner, create_request
+from fedmatch.assignment.duplicates import place_joint_bids
+from fedmatch.assignment.products import BLOCK_SIZE, create_block
+from fedmatch.assignment.pruning import EXACT_SCALE
+from fedmatch.assignment.scan import Scanner, ScanSettings
 from fedmatch.assignment.state import Side, build_heaps, equalize_duals
-from fedmatch.assignment.tiles import BLOCK_SIZE
 
-_MIN_OFFERED_DISCOUNT = 16_000
+_MIN_OFFERED_DISCOUNT = 46
 _MAX_REFRESHED_BLOCKS = 16
+_MIN_RESCAN_SCALE = 12  # Scattered bidders are far from their batch's centroid, and a miss makes a bid too high.
 
 
 class PassSettings(NamedTuple):
     epsilon: int
-    radius_scale: int
+    scale: int  # See `ScanSettings`.
     depth: int  # See `ScanSettings`.
     staleness: int  # See `place_bids`.
     round_count: int  # Of bids in a wave.
     wave_count: int  # Each wave first rescans the active bidders. With 0, one wave bids without a rescan.
-    has_low_weights: bool = False
 
 
 class Auction:
     """One problem or its subsample. `left` is the smaller side, and neither side is empty."""
 
     def __init__(self, left: Array, right: Array, threshold: int) -> None:
-        rows, columns = Side(left, 0), Side(right, 1)
-        self._scanners = [Scanner(rows.index, columns.index), Scanner(columns.index, rows.index)]
+        rows, columns = Side(left), Side(right)
+        self._scanners = {rows: Scanner(rows.index, columns.index), columns: Scanner(columns.index, rows.index)}
         self.rows, self.columns, self.threshold = rows, columns, threshold
 
     def _scan_candidates(
         self, bidders: Side, targets: Side, entries: Array, hints: Array, settings: PassSettings
     ) -> None:
-        scan_settings = ScanSettings(
-            self.threshold, settings.radius_scale, settings.depth, settings.epsilon, settings.has_low_weights
-        )
-        state = bidders.state
-        self._scanners[bidders.number].find_candidates(
-            targets.get_prices(), scan_settings, create_request(entries, hints), entries, state.candidates, state.bounds
+        scan_settings = ScanSettings(self.threshold, settings.scale, settings.depth)
+        self._scanners[bidders].find_candidates(
+            targets.get_prices(), scan_settings, entries, hints, bidders.state.candidates
         )
 
     def _refresh_active_entries(self, bidders: Side, targets: Side, settings: PassSettings) -> None:
-        """Rescan the active `bidders`, or bid for their classes."""
-        entries = bidders.find_active_entries()
-        labels = bidders.state.labels[entries]
-        if labels.max() >= 0:
-            classes, vectors = np.unique(labels[labels >= 0]), (bidders.vectors, targets.vectors)
-            place_class_bids(bidders.state, targets.state, classes, *vectors, self.threshold, settings.epsilon)
-            entries = entries[labels < 0]
+        """Rescan the active `bidders`. Those with a class, and all in an exact pass, bid on all targets instead."""
+        entries, state = bidders.find_active_entries(), bidders.state
+        labels = state.labels[entries]
+        roots, entries = state.members[state.offsets[np.unique(labels[labels >= 0])]], entries[labels < 0]
+        if settings.scale == EXACT_SCALE:
+            roots, entries = np.append(roots, entries), entries[:0]
+        if len(roots):
+            indexes, block = (bidders.index, targets.index), create_block(np.int8)
+            place_joint_bids(state, targets.state, roots, *indexes, block, self.threshold, settings.epsilon)
         # A block costs no more than one of its entries, and it holds the bidders that this entry will displace.
-        has_active_entry = np.bincount(entries // BLOCK_SIZE, minlength=len(bidders.index.packed)) > 0
+        has_active_entry = np.bincount(entries // BLOCK_SIZE, minlength=len(bidders.index.blocks)) > 0
         if np.count_nonzero(has_active_entry) <= _MAX_REFRESHED_BLOCKS:
-            entries = bidders.entries[np.repeat(has_active_entry, bidders.layout["block_sizes"])]
+            entries = bidders.entries[has_active_entry[bidders.entries // BLOCK_SIZE]]
         hints = find_best_candidates(bidders.state, targets.duals, entries)
-        self._scan_candidates(bidders, targets, entries, hints, settings)
+        self._scan_candidates(
+            bidders, targets, entries, hints, settings._replace(scale=max(settings.scale, _MIN_RESCAN_SCALE))
+        )
 
     def _run_pass(self, bidders: Side, targets: Side, settings: PassSettings) -> None:
         """Let the active `bidders`, and those that they displace, bid for a limited number of rounds."""
@@ -68,7 +69,8 @@ class Auction:
             return
         build_heaps(bidders.state, targets.state)
         if bidders.seen_prices is None:
-            self._scan_candidates(bidders, targets, bidders.entries, bidders.get_partners(), settings)
+            hints = np.where(bidders.state.partners < 0, bidders.hints, bidders.state.partners)[bidders.entries]
+            self._scan_candidates(bidders, targets, bidders.entries, hints, settings)
         else:
             offer_targets(bidders.state, targets.state, bidders.seen_prices, _MIN_OFFERED_DISCOUNT)
         if is_first_pass:
@@ -91,11 +93,11 @@ class Auction:
         """Make the next passes scan all entries, and release the rows that are over epsilon from their best column."""
         self.rows.seen_prices = self.columns.seen_prices = None
 
-    def compute_excess(self) -> int:
+    def compute_excess(self) -> float:
         """Return what the active entries add to the gap, for each row."""
-        return (self.rows.sum_active_duals() + self.columns.sum_active_duals()) // len(self.rows.entries)
+        return (self.rows.sum_active_duals() + self.columns.sum_active_duals()) / len(self.rows.entries)
 
     def compute_feasible_duals(self, prices: Array) -> Array:
         """Return the smallest row duals that, with the columns' `prices`, cover the weights of all pairs."""
-        request = create_request(self.rows.entries, self.rows.get_partners())
-        return self._scanners[0].find_maxima(prices, ScanSettings(self.threshold), request)
+        rows = self.rows
+        return self._scanners[rows].find_maxima(prices, ScanSettings(self.threshold), rows.entries, rows.get_partners())

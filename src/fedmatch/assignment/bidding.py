@@ -3,20 +3,20 @@
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.assignment.scan import CANDIDATE_COUNT
-from fedmatch.assignment.state import AuctionState, get_root, sift_down
-from fedmatch.assignment.tiles import EXCLUDED_PRICE
+from fedmatch.assignment.products import Integer
+from fedmatch.assignment.scan import CANDIDATE_COUNT, Candidates
+from fedmatch.assignment.state import EXCLUDED_PRICE, AuctionState, get_root, sift_down
 from fedmatch.numerics.kernels import compile_borrowing, compile_inlined, compile_kernel
 
 _SLOT_BITS = 6
 
 
 @compile_inlined
-def _find_top_two(candidates: Array, prices: Array) -> tuple[int, int, int]:
+def _find_top_two(candidates: Candidates, entry: Integer, prices: Array) -> tuple[int, int, int]:
     """Return the slot of the best candidate, its score and the next score; neither score is below 0."""
-    first = second = 0
+    targets, weights, first, second = candidates.targets[entry], candidates.weights[entry], 0, 0
     for slot in range(CANDIDATE_COUNT):
-        key = (candidates[CANDIDATE_COUNT + slot] - prices[np.uint32(candidates[slot])]) << _SLOT_BITS | slot
+        key = (weights[slot] - prices[targets[slot]]) << _SLOT_BITS | slot
         first, second = max(first, key), max(second, min(first, key))
     return first & ((1 << _SLOT_BITS) - 1), first >> _SLOT_BITS, second >> _SLOT_BITS
 
@@ -29,19 +29,18 @@ def place_bids(
 
     An entry whose bound exceeds its best candidate by more than `staleness` stays active without a bid.
     """
-    count = len(queue)
+    count, candidates = len(queue), bidders.candidates
     for _ in range(round_count):
         stop, count = count, 0
         for position in range(stop):
             entry = np.uint32(queue[position])
-            candidates, bound = bidders.candidates[entry], bidders.bounds[entry]
-            slot, best, second = _find_top_two(candidates, targets.duals)
+            (slot, best, second), bound = _find_top_two(candidates, entry, targets.duals), candidates.bounds[entry]
             if best == 0 and bound == 0:
                 bidders.duals[entry] = 0
             elif best > 0 and best >= bound - staleness:
-                target = np.uint32(get_root(targets, candidates[slot]))
+                target = np.uint32(get_root(targets, candidates.targets[entry, slot]))
                 dual, displaced = max(max(second, min(bound, best)) - epsilon, 0), targets.partners[target]
-                bidders.duals[entry], targets.duals[target] = dual, candidates[CANDIDATE_COUNT + slot] - dual
+                bidders.duals[entry], targets.duals[target] = dual, candidates.weights[entry, slot] - dual
                 bidders.partners[entry], targets.partners[target] = target, entry
                 if displaced >= 0:
                     bidders.partners[displaced], queue[count] = -1, displaced
@@ -53,35 +52,36 @@ def place_bids(
 @compile_borrowing
 def offer_targets(bidders: AuctionState, targets: AuctionState, seen_prices: Array, min_discount: int) -> None:
     """Offer each target whose price is over `min_discount` below `seen_prices` to its own candidates."""
+    offers, bounds = targets.candidates, bidders.candidates.bounds
     for member in range(len(seen_prices)):
         if targets.duals[member] >= seen_prices[member] - min_discount:
             continue
-        offers, target = targets.candidates[member], get_root(targets, member)
+        target = get_root(targets, member)
         for offer in range(CANDIDATE_COUNT):
-            entry, weight = np.uint32(offers[offer]), offers[CANDIDATE_COUNT + offer]
+            entry, weight = offers.targets[member, offer], offers.weights[member, offer]
             score = weight - targets.duals[target]
-            if score <= bidders.bounds[entry]:
+            if score <= bounds[entry]:
                 continue
-            candidates, is_listed = bidders.candidates[entry], False
-            for slot in range(len(candidates) // 2):
-                is_listed |= (candidates[slot] == target) & (candidates[CANDIDATE_COUNT + slot] == weight)
+            listed, weights = bidders.candidates.targets[entry], bidders.candidates.weights[entry]
+            is_listed = False
+            for slot in range(len(listed)):
+                is_listed |= (listed[slot] == target) & (weights[slot] == weight)
             if is_listed:
                 continue
             worst_key = EXCLUDED_PRICE << _SLOT_BITS
             for slot in range(CANDIDATE_COUNT):
-                other_score = candidates[CANDIDATE_COUNT + slot] - targets.duals[np.uint32(candidates[slot])]
-                worst_key = min(worst_key, other_score << _SLOT_BITS | slot)
+                worst_key = min(worst_key, (weights[slot] - targets.duals[listed[slot]]) << _SLOT_BITS | slot)
             if score > worst_key >> _SLOT_BITS:
                 slot, score = worst_key & ((1 << _SLOT_BITS) - 1), worst_key >> _SLOT_BITS
-                candidates[slot], candidates[CANDIDATE_COUNT + slot] = target, weight
-            bidders.bounds[entry] = max(bidders.bounds[entry], score)
+                listed[slot], weights[slot] = target, weight
+            bounds[entry] = max(bounds[entry], score)
 
 
 @compile_borrowing
 def release_violators(bidders: AuctionState, targets: AuctionState, entries: Array, epsilon: int) -> None:
     """Unmatch those `entries` whose best score may exceed their dual by more than `epsilon`, and raise that dual."""
     for entry in entries:
-        best = max(_find_top_two(bidders.candidates[entry], targets.duals)[1], bidders.bounds[entry])
+        best = max(_find_top_two(bidders.candidates, entry, targets.duals)[1], bidders.candidates.bounds[entry])
         partner = bidders.partners[entry]
         if best > bidders.duals[entry] + (epsilon if partner >= 0 else 0):
             bidders.duals[entry] = best
@@ -94,6 +94,6 @@ def find_best_candidates(bidders: AuctionState, prices: Array, entries: Array) -
     """Return the best candidate of each of `entries`, or -1 if none has a positive score."""
     targets = np.empty_like(entries)
     for position, entry in enumerate(entries):
-        slot, best, _ = _find_top_two(bidders.candidates[entry], prices)
-        targets[position] = bidders.candidates[entry, slot] if best else -1
+        slot, best, _ = _find_top_two(bidders.candidates, entry, prices)
+        targets[position] = bidders.candidates.targets[entry, slot] if best else -1
     return targets

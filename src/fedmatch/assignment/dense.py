@@ -13,6 +13,7 @@ from fedmatch.assignment.products import (
     MAX_DOT,
     WIDTH,
     WORD_COUNT,
+    Integer,
     Ring,
     add_rows,
     compute_biases,
@@ -36,6 +37,11 @@ class DenseMatching(NamedTuple):
     columns: Array
     gap: int
     """The sum of feasible duals minus that of the pairs' weights; at most `EPSILON` for each pair."""
+
+
+class _DenseSide(NamedTuple):
+    costs: Array  # The duals plus the threshold, padded like the other side's matrix.
+    partners: Array
 
 
 @compile_borrowing
@@ -81,6 +87,43 @@ def _find_capped_maxima(dots: Array, caps: Array, maxima: Array) -> None:
 
 
 @compile_borrowing
+def _raise_price(dots: Array, prices: Array, best: int, floor: Integer, epsilon: Integer) -> int:
+    """Bid for the column with the `best` score, and return it. The bidder keeps a score of at least `floor`."""
+    column = _find_column(dots, prices, best)
+    prices[column] = _EXCLUDED_PRICE
+    prices[column] = dots[column] - max(_find_best_score(dots, prices) - epsilon, floor)
+    return column
+
+
+@compile_borrowing
+def _run_pass(dots: Array, threshold: int, epsilon: int, bidders: _DenseSide, targets: _DenseSide) -> None:
+    """Let the unmatched `bidders` with a positive dual bid, and those that they displace."""
+    for first_entry in range(len(bidders.partners)):
+        entry = np.int64(first_entry)
+        while entry >= 0 and bidders.partners[entry] < 0 and bidders.costs[entry] > threshold:
+            best = _find_best_score(dots[entry], targets.costs)
+            if best <= 0:
+                bidders.costs[entry] = threshold
+                break
+            target = _raise_price(dots[entry], targets.costs, best, np.int64(0), epsilon)
+            bidders.costs[entry] = dots[entry, target] - targets.costs[target] + threshold
+            bidders.partners[entry], targets.partners[target], entry = target, entry, np.int64(targets.partners[target])
+            if entry >= 0:
+                bidders.partners[entry], bidders.costs[entry] = -1, max(bidders.costs[entry], threshold + 1)
+
+
+@compile_borrowing
+def _release_rows(dots: Array, threshold: int, epsilon: int, rows: _DenseSide, columns: _DenseSide) -> None:
+    """Unmatch the rows whose best score exceeds their dual by more than `epsilon`, and raise that dual."""
+    for row, column in enumerate(rows.partners):
+        cost = _find_best_score(dots[row], columns.costs) + threshold
+        if cost > rows.costs[row] + (epsilon if column >= 0 else 0):
+            rows.costs[row], rows.partners[row] = cost, -1
+            if column >= 0:
+                columns.partners[column] = -1
+
+
+@compile_borrowing
 def _place_bids(dots: Array, row_costs: Array, prices: Array, owners: Array) -> None:
     """A column never loses its last bidder, so the price of an unmatched one is still its cost."""
     for first_row in range(len(row_costs)):
@@ -89,9 +132,7 @@ def _place_bids(dots: Array, row_costs: Array, prices: Array, owners: Array) -> 
             best = _find_best_score(dots[row], prices)
             if best <= row_costs[row]:
                 break
-            column = _find_column(dots[row], prices, best)
-            prices[column] = _EXCLUDED_PRICE
-            prices[column] = dots[row, column] - max(_find_best_score(dots[row], prices) - EPSILON, row_costs[row])
+            column = _raise_price(dots[row], prices, best, np.int64(row_costs[row]), np.int64(EPSILON))
             owners[column], row = row, np.int64(owners[column])
 
 
@@ -127,3 +168,24 @@ class DotMatrix:
         row_duals = np.maximum(scores.astype(np.int32) - row_costs, 0)
         column_duals = prices[: len(owners)].astype(np.int32) - column_costs
         return DenseMatching(rows, columns, int(row_duals.sum() + column_duals.sum() - weights.sum()))
+
+
+def solve_densely(left: Array, right: Array, threshold: int, epsilons: tuple[int, ...]) -> list[tuple[Array, Array]]:
+    """Return each side's duals and partners after forward and reverse passes with a falling epsilon."""
+    forward, reverse, sides = DotMatrix(left, right)._dots, DotMatrix(right, left)._dots, []
+    for size, padded_size in ((len(left), reverse.shape[1]), (len(right), forward.shape[1])):
+        sides.append(_DenseSide(allocate_aligned((padded_size,), np.int16), np.full(size, -1, np.int32)))
+        sides[-1].costs[:], sides[-1].costs[:size] = _EXCLUDED_PRICE, threshold
+    rows, columns = sides
+    for epsilon in epsilons:
+        _release_rows(forward, threshold, epsilon, rows, columns)
+        _run_pass(forward, threshold, epsilon, rows, columns)
+        _run_pass(reverse, threshold, epsilon, columns, rows)
+    return [(side.costs[: len(side.partners)] - np.int16(threshold), side.partners) for side in sides]
+
+
+def find_best_dots(left: Array, right: Array) -> Array:
+    best = np.full(len(left), -MAX_DOT)
+    for start in range(0, len(right), 2048):
+        best = np.maximum(best, DotMatrix(left, right[start : start + 2048]).find_maxima(1)[0])
+    return best

@@ -7,9 +7,10 @@ A class of copies instead takes its best targets at once, and prices them all ag
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.assignment.index import BlockIndex
+from fedmatch.assignment.products import Block, compute_bias, compute_block_dots, fill_block
 from fedmatch.assignment.scan import CANDIDATE_COUNT
 from fedmatch.assignment.state import AuctionState, build_heaps
-from fedmatch.assignment.tiles import EXCLUDED_PRICE, compute_dot
 from fedmatch.numerics.kernels import compile_inlined, compile_kernel
 
 _SCORE_SHIFT = 31  # A key holds a score, a bit that is set for a free target, and the target.
@@ -40,22 +41,27 @@ def _select_best_targets(scores: Array, partners: Array, keys: Array) -> None:
 
 
 @compile_kernel
-def place_class_bids(
+def place_joint_bids(
     bidders: AuctionState,
     targets: AuctionState,
-    labels: Array,
-    bidder_vectors: Array,
-    target_vectors: Array,
+    roots: Array,
+    bidder_index: BlockIndex,
+    target_index: BlockIndex,
+    block: Block,
     threshold: int,
     epsilon: int,
 ) -> None:
-    """Match every unmatched member of the classes `labels`, or give it dual 0. Other entries can be displaced."""
-    scores = np.empty(len(target_vectors), np.int32)
-    for label in labels:
-        members = bidders.members[bidders.offsets[label] : bidders.offsets[label + 1]]
-        vector, unmatched_count = bidder_vectors[members[0]], 0
-        for target in range(len(scores)):
-            scores[target] = compute_dot(vector, target_vectors[target]) - threshold - targets.duals[target]
+    """Match every unmatched one of `roots` and their classes, or give it dual 0. Other entries can be displaced."""
+    size, candidates = len(target_index.words) - 1, bidders.candidates
+    dots, scores = np.empty(size, np.int16), np.empty(size, np.int32)
+    for index, root in enumerate(roots):
+        label, members, unmatched_count = bidders.labels[root], roots[index : index + 1], 0
+        if label >= 0:
+            members = bidders.members[bidders.offsets[label] : bidders.offsets[label + 1]]
+        fill_block(block, bidder_index.words[root])
+        compute_block_dots(target_index.blocks, block.values, compute_bias(bidder_index.vectors[root]), dots)
+        for target in range(size):
+            scores[target] = dots[target] - threshold - targets.duals[target]
         for member in members:
             if bidders.partners[member] < 0:
                 unmatched_count += 1
@@ -69,18 +75,18 @@ def place_class_bids(
         bound, position = keys[CANDIDATE_COUNT - 1] >> _SCORE_SHIFT, CANDIDATE_COUNT
         dual = max(bound - epsilon, 0)
         for member in members:
-            bidders.bounds[member] = bound
+            candidates.bounds[member] = bound
             if bidders.partners[member] >= 0:
                 discount = max(bidders.duals[member] - dual, 0)
                 bidders.duals[member] -= discount
                 targets.duals[bidders.partners[member]] += discount
                 continue
-            key, position, candidates = keys[position], position + 1, bidders.candidates[member]
+            key, position = keys[position], position + 1
             for slot in range(CANDIDATE_COUNT):
                 candidate_key = keys[slot] if slot else key
-                candidates[slot] = target = candidate_key & _TARGET_MASK
+                candidates.targets[member, slot] = target = candidate_key & _TARGET_MASK
                 weight = scores[target] + targets.duals[target]
-                candidates[CANDIDATE_COUNT + slot] = weight if candidate_key else -EXCLUDED_PRICE
+                candidates.weights[member, slot] = weight if candidate_key else 0
             bidders.duals[member] = dual
             if key:
                 target = key & _TARGET_MASK

@@ -36,6 +36,17 @@ class Ring(NamedTuple):
     offsets: Array  # int16[(half, position)], added to the products.
 
 
+class Block(NamedTuple):
+    values: Array
+    words: Array  # The same memory as uint16[word, lane].
+
+
+def create_block(data_type: type) -> Block:
+    words = allocate_aligned((WORD_COUNT, BLOCK_SIZE), np.uint16)
+    words[:] = WORD_BIAS
+    return Block(words.view(data_type).ravel(), words)
+
+
 def create_ring() -> Ring:
     words = allocate_aligned((WORD_COUNT * 2 * _HALF_SIZE,), np.uint16)
     return Ring(words.view(np.int8), words, allocate_aligned((2 * _HALF_SIZE,), np.int16))
@@ -133,7 +144,14 @@ def _add_dots(totals: Any, block: Array, values: Array, lane: int, position: int
 
 
 @compile_inlined
-def _compute_scores(block: Array, values: Array, offsets: Array, lane: int, position: int) -> Any:
+def _hide_invariance(index: int, iteration: int, block: Array) -> int:
+    """Return `index`. LLVM would otherwise move a part of each product out of the loop, and then form no pmaddubsw."""
+    return index + iteration * (len(block) >> 32)
+
+
+@compile_inlined
+def _compute_scores(block: Array, values: Array, offsets: Array, lane: int, shift: int) -> Any:
+    position, lane = shift + lane, _hide_invariance(lane, shift, block)
     first, second = offsets[np.uint64(position)], offsets[np.uint64(position + _HALF_SIZE)]
     return _add_dots((first, first, first, first, second, second, second, second), block, values, lane, position)
 
@@ -148,7 +166,7 @@ def raise_maxima(block: Array, values: Array, offsets: Array, shift_count: int, 
     """Raise each lane of `maxima` to its scores with a ring's `values` and `offsets`."""
     for shift in range(shift_count):
         for lane in range(WIDTH):
-            scores = _compute_scores(block, values, offsets, lane, shift + lane)
+            scores = _compute_scores(block, values, offsets, lane, shift)
             _raise_maximum(maxima, lane, scores[0], scores[4])
             _raise_maximum(maxima, lane + WIDTH, scores[1], scores[5])
             _raise_maximum(maxima, lane + 2 * WIDTH, scores[2], scores[6])
@@ -172,7 +190,7 @@ def raise_buckets(block: Array, values: Array, offsets: Array, start: int, shift
         tag = np.int16(2 * (start // BUCKET_COUNT + group))
         for bucket in range(BUCKET_COUNT):
             for lane in range(WIDTH):
-                scores = _compute_scores(block, values, offsets, lane, group * BUCKET_COUNT + bucket + lane)
+                scores = _compute_scores(block, values, offsets, lane, group * BUCKET_COUNT + bucket)
                 index = bucket * 2 * BLOCK_SIZE + lane
                 _raise_bucket(buckets, index, scores[0], scores[4], tag)
                 _raise_bucket(buckets, index + WIDTH, scores[1], scores[5], tag)
@@ -212,9 +230,39 @@ def _add_two_products(total: Any, block: Array, values: Array, index: int) -> An
 
 
 @compile_inlined
-def compute_lane_dot(block: Array, values: Array, bias: Any, lane: int) -> Any:
+def _compute_lane_dot(block: Array, values: Array, bias: Any, lane: int) -> Any:
     """Return the dot product of one `lane` of `block` with that of the unbiased block `values`."""
     total = _add_two_products(np.int16(-bias), block, values, 2 * lane)
     total = _add_two_products(total, block, values, 2 * (lane + 2 * BLOCK_SIZE))
     total = _add_two_products(total, block, values, 2 * (lane + 4 * BLOCK_SIZE))
     return _add_two_products(total, block, values, 2 * (lane + 6 * BLOCK_SIZE))
+
+
+@compile_inlined
+def store_lane(block: Block, lane: int, words: Array) -> None:
+    lanes = block.words.reshape(-1)
+    for word in range(WORD_COUNT):
+        lanes[np.uint64(word * BLOCK_SIZE + lane)] = words[word] ^ WORD_BIAS
+
+
+@compile_borrowing
+def compute_block_dots(blocks: Array, values: Array, bias: int, dots: Array) -> None:
+    for block in range(len(blocks)):
+        lanes, output = blocks[block], dots[block * BLOCK_SIZE :]
+        for lane in range(BLOCK_SIZE):
+            output[lane] = _compute_lane_dot(lanes, values, bias, _hide_invariance(lane, block, values))
+
+
+@compile_inlined
+def compute_bias(vector: Array) -> int:
+    total = 0
+    for axis in range(DIMENSION):
+        total += vector[axis]
+    return total * BIAS
+
+
+@compile_inlined
+def fill_block(block: Block, words: Array) -> None:
+    """Store `words` in every lane, without a bias."""
+    for word in range(WORD_COUNT):
+        fill_values(block.words[word], np.int64(words[word]))

@@ -1,13 +1,13 @@
 """Selection of the targets that a batch of nearby queries has to score.
 
-A target's cost is its price plus the threshold, and a score is a dot product minus the cost. For a query x whose batch
-has centroid g, and a target y whose block has centroid c, Cauchy-Schwarz gives
+A target's cost is its price plus the threshold, and a score is a dot product minus the cost. Let g be the centroid of
+the batch of a query x, and c that of the block of a target y. For any m > 0, (x - g).(y - c) is at most
+|x - g|**2 / 4m + m |y - c|**2. The batch chooses an m of at least 1 that suits its radius, and then
 
-    score(x, y) <= score(g, y) + (x - g).c + |x - g| |y - c|
-                <= score(c, y) - c.c + g.c + (x - g).g + |g - c| (|x - g| + |y - c|) + |x - g| |y - c|
+    score(x, y) - cutoff(x) <= (g.y + m |y - c|**2 - cost(y)) + (x.c + |x - g|**2 / 4m - cutoff(x)) - g.c
 
-The second bound rules out most blocks with one dot product each. In the others the first is evaluated for each target.
-Scaling the products of distances down selects fewer targets, but can miss some.
+The second term has one maximum for each block, so a target costs one dot product. Before that, Cauchy-Schwarz on g - c
+rules out distant blocks. Scaling the distances down selects fewer targets, but can miss some.
 """
 
 from typing import NamedTuple
@@ -15,198 +15,220 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.assignment.index import BlockIndex, measure_offset
-from fedmatch.assignment.tiles import (
+from fedmatch.assignment.index import BlockIndex
+from fedmatch.assignment.products import (
+    BIAS,
     BLOCK_SIZE,
-    EXCLUDED_PRICE,
-    TILE_ROWS,
-    Tile,
+    DIMENSION,
+    MAX_DOT,
+    WIDTH,
+    WORD_COUNT,
+    Block,
+    Ring,
+    compute_bias,
+    compute_block_dots,
     compute_dot,
+    create_block,
+    fill_block,
     fill_values,
-    load_row,
-    score_block,
+    raise_maxima,
+    store_lane,
+    store_vector,
 )
-from fedmatch.numerics.kernels import allocate_aligned, compile_inlined
+from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined
 
-EXACT_RADIUS_SCALE = 16
-KEY_SHIFT = 3  # A batch's block holds its queries shifted left by this.
-_MIN_BLOCK_SCALE = 8  # Of the second bound, whose directions between clusters are less random.
-_LOWEST = -4 * EXCLUDED_PRICE
+EXACT_SCALE = 16
+_MIN_BLOCK_SCALE = 8  # Of the bound on whole blocks, whose directions between clusters are less random.
+_LOWEST = -(1 << 26)
+_MIN_OFFSET = MAX_DOT - (1 << 15)
 
 
-class ScanSettings(NamedTuple):
-    threshold: int
-    radius_scale: int = EXACT_RADIUS_SCALE  # In sixteenths.
-    depth: int = 0  # How far below a query's best known score its candidates may be.
-    noise: int = 0  # Of an estimate's ranking. It gives similar queries different ones of many similar targets.
-    has_low_weights: bool = False  # Then the cutoffs stay 0, which costs less than finding better ones.
+class Costs(NamedTuple):
+    """What one scan derives from the targets' prices."""
+
+    costs: Array  # Of an excluded target, `MAX_DOT`.
+    offsets: Array  # For a ring.
+    reaches: Array  # `|y - c|**2 - cost(y)`
+    block_reaches: Array  # The largest `(y - c).c + reach(y)`.
 
 
 class Pruner(NamedTuple):
     """Scratch memory for one batch."""
 
     centroid: Array
-    sums: Array
-    distances: Array  # |x - g| by lane
-    projections: Array  # (x - g).g by lane
+    centroid_words: Array  # The same memory.
+    centroid_block: Block  # It is in every lane, without a bias.
+    square_distances: Array  # |x - g|**2 by lane
+    reaches: Array  # `|x - g|**2 / 4m - cutoff(x)` by lane, rounded up.
+    dots: Array  # x.g by lane
     block_dots: Array  # g.c by block
-    block_scores: Array  # The largest `score(c, y) - c.c` by block; the same for all batches of a scan.
-    blocks: Array  # Those that the second bound leaves.
-    block_bounds: Array  # On `score(g, y)`, by block.
-    slopes: Array
-    limits: Array  # By block. A target passes the first bound if `score(g, y) + slope |y - c| > limit`.
+    block_bounds: Array  # On the first term minus g.c, by block.
+    blocks: Array
+    gathered_centroids: Block
+    maxima: Array  # Of the second term, for the gathered centroids.
     flags: Array
-    is_forced: Array  # By target.
-    has_forced_target: Array  # By block.
 
 
 def create_pruner(targets: BlockIndex) -> Pruner:
-    dimension, block_count = 2 * targets.words.shape[1], len(targets.packed)
+    centroid, block_count = np.empty(DIMENSION, np.int8), len(targets.centroid_words)
     return Pruner(
-        centroid=np.empty(dimension, np.int16),
-        sums=np.empty(dimension, np.int32),
-        distances=np.zeros(BLOCK_SIZE, np.int32),
-        projections=np.empty(BLOCK_SIZE, np.int32),
-        block_dots=np.empty(len(targets.centroid_words), np.int32),
-        block_scores=np.empty(block_count, np.int32),
-        blocks=np.empty(block_count + 1, np.uint32),
+        centroid=centroid,
+        centroid_words=centroid.view(np.uint16),
+        centroid_block=create_block(np.int8),
+        square_distances=np.empty(BLOCK_SIZE, np.int32),
+        reaches=np.empty(BLOCK_SIZE, np.int32),
+        dots=np.empty(BLOCK_SIZE, np.int16),
+        block_dots=np.empty(block_count, np.int16),
         block_bounds=np.empty(block_count, np.int32),
-        slopes=np.empty(block_count, np.int32),
-        limits=np.empty(block_count, np.int32),
-        flags=allocate_aligned((max(BLOCK_SIZE, block_count),), np.int32),
-        is_forced=np.zeros((block_count, BLOCK_SIZE), np.uint8),
-        has_forced_target=np.zeros(block_count, np.uint8),
+        blocks=np.empty(block_count + 1, np.uint32),
+        gathered_centroids=create_block(np.uint8),
+        maxima=allocate_aligned((BLOCK_SIZE,), np.int16),
+        flags=allocate_aligned((block_count,), np.uint8),
     )
 
 
-@compile_inlined
-def measure_batch(vectors: Array, entries: Array, pruner: Pruner) -> None:
-    """Compute the centroid of the batch `entries`, and their distances and projections."""
-    sums, centroid = pruner.sums, pruner.centroid
-    fill_values(sums, np.int64(0))
-    for entry in entries:
-        vector = vectors[np.uint32(entry)]
-        for axis in range(len(sums)):
-            sums[axis] += vector[axis]
-    for axis in range(len(sums)):
-        centroid[axis] = int(sums[axis] / len(entries))
-    square = compute_dot(centroid, centroid)
-    for lane in range(len(entries)):
-        vector = vectors[np.uint32(entries[lane])]
-        pruner.distances[lane], pruner.projections[lane] = measure_offset(vector, centroid, square)
-
-
-@compile_inlined
-def score_centroids(targets: BlockIndex, tile: Tile, pruner: Pruner) -> int:
-    """Compute `pruner.block_dots`, and return the most promising block."""
-    load_row(tile, np.int64(0), pruner.centroid.view(np.int32), np.int64(0))
-    for chunk in range(len(targets.packed_centroids)):
-        score_block(tile, np.int64(1), targets.packed_centroids[chunk])
-        dots = pruner.block_dots[chunk * BLOCK_SIZE :]
+@compile_borrowing
+def _fill_costs(targets: BlockIndex, prices: Array, threshold: int, scale: int, output: Costs) -> None:
+    for entry in range(len(prices)):
+        output.costs[entry] = cost = np.int32(min(prices[entry] + threshold, MAX_DOT))
+        output.offsets[entry] = -cost - targets.biases[entry]
+        reach = np.int32(targets.square_distances[entry] * scale // EXACT_SCALE - cost)
+        output.reaches[entry] = reach if cost < MAX_DOT else _LOWEST
+    for block in range(len(targets.blocks)):
+        projections, reaches = targets.projections[block * BLOCK_SIZE :], output.reaches[block * BLOCK_SIZE :]
+        largest = np.int32(_LOWEST)
         for lane in range(BLOCK_SIZE):
-            dots[lane] = tile.scores[lane]
-    best_key = _LOWEST << 32
-    for block in range(len(targets.packed)):
-        best_key = max(best_key, (pruner.block_dots[block] + pruner.block_scores[block]) << 32 | block)
+            largest = max(largest, np.int32(projections[lane] + reaches[lane]))
+        output.block_reaches[block] = largest
+
+
+def compute_costs(targets: BlockIndex, prices: Array, threshold: int, scale: int) -> Costs:
+    size, block_count = len(prices), len(targets.blocks)
+    values = np.empty((2, size), np.int16)
+    costs = Costs(values[0], values[1], np.empty(size, np.int32), np.empty(block_count, np.int32))
+    _fill_costs(targets, prices, threshold, scale, costs)
+    return costs
+
+
+@compile_inlined
+def measure_batch(queries: BlockIndex, entries: Array, block: Block, targets: BlockIndex, pruner: Pruner) -> None:
+    """Compute the centroid of the batch `entries`, which are in `block`, and its products with them and the blocks."""
+    for word in range(WORD_COUNT):
+        lanes, first, second = block.words[word], np.uint16(0), np.uint16(0)
+        for lane in range(len(entries)):
+            first, second = np.uint16(first + (lanes[lane] & 255)), np.uint16(second + (lanes[lane] >> 8))
+        pruner.centroid[2 * word] = int(first / len(entries) - BIAS)
+        pruner.centroid[2 * word + 1] = int(second / len(entries) - BIAS)
+    fill_block(pruner.centroid_block, pruner.centroid_words)
+    bias, square = compute_bias(pruner.centroid), compute_dot(pruner.centroid, pruner.centroid)
+    compute_block_dots(block.values.reshape(1, -1), pruner.centroid_block.values, bias, pruner.dots)
+    compute_block_dots(targets.centroid_blocks, pruner.centroid_block.values, bias, pruner.block_dots)
+    for lane in range(len(entries)):
+        pruner.square_distances[lane] = queries.squares[np.uint32(entries[lane])] - 2 * pruner.dots[lane] + square
+
+
+@compile_inlined
+def find_best_block(costs: Costs, pruner: Pruner) -> int:
+    best_key = 2 * _LOWEST << 32
+    for block in range(len(costs.block_reaches)):
+        best_key = max(best_key, (pruner.block_dots[block] + costs.block_reaches[block]) << 32 | block)
     return best_key & 0xFFFFFFFF
 
 
 @compile_inlined
-def force_targets(entries: Array, pruner: Pruner) -> None:
-    """Make the next selection include the targets `entries`."""
-    for entry in entries:
-        block = np.uint32(entry) // BLOCK_SIZE
-        pruner.has_forced_target[block] = pruner.is_forced[block, np.uint32(entry) % BLOCK_SIZE] = 1
-
-
-@compile_inlined
-def _select_blocks(cutoffs: Array, targets: BlockIndex, radius_scale: int, pruner: Pruner) -> int:
-    """Write the blocks that pass the second bound to `pruner.blocks`, and return their count."""
-    distance, excess, count = 0, _LOWEST, 0
+def _compute_reaches(cutoffs: Array, targets: BlockIndex, scale: int, pruner: Pruner) -> tuple[int, int]:
+    """Set the reaches of the batch. Return its radius, and what m adds to the scale of `|y - c|**2`."""
+    square_radius = np.int32(1)
     for lane in range(len(cutoffs)):
-        distance, excess = max(distance, pruner.distances[lane]), max(excess, pruner.projections[lane] - cutoffs[lane])
-    square, scale = compute_dot(pruner.centroid, pruner.centroid), max(radius_scale, _MIN_BLOCK_SCALE)
-    for block in range(len(targets.packed)):
-        dot, radius = pruner.block_dots[block], targets.outer_radii[block]
-        separation = int(np.sqrt(np.float32(square - 2 * dot + targets.centroid_squares[block]))) + 2
-        bound = pruner.block_scores[block] + dot + separation * radius * scale // EXACT_RADIUS_SCALE
-        margin = excess + distance * (separation + radius) * scale // EXACT_RADIUS_SCALE
-        pruner.block_bounds[block], pruner.flags[block] = bound, bound + margin > 0
-    for block in range(len(targets.packed)):
-        pruner.blocks[np.uint64(count)] = block
-        count += pruner.flags[block] | pruner.has_forced_target[block]
-    return count
+        square_radius = max(square_radius, pruner.square_distances[lane])
+    ratio = max(int(EXACT_SCALE * np.sqrt(square_radius / (4 * targets.mean_square_distance))), EXACT_SCALE)
+    factor = np.int32((scale << 12) // (4 * ratio) + 1)
+    for lane in range(len(cutoffs)):
+        pruner.reaches[lane] = (np.int32(pruner.square_distances[lane] * factor) >> 12) + 1 - cutoffs[lane]
+    return int(np.sqrt(square_radius)) + 1, (ratio - EXACT_SCALE) * scale // EXACT_SCALE
 
 
 @compile_inlined
-def _find_margins(keys: Array, cutoffs: Array, distances: Array, radii: tuple[int, int]) -> tuple[int, int]:
-    """Return the batch's largest `(x - g).c + |x - g| radius - cutoff` for each of two `radii`."""
-    inner = outer = np.int32(_LOWEST)
-    for lane in range(len(distances)):
-        excess = np.int32((keys[lane] >> KEY_SHIFT) - cutoffs[lane])
-        inner = max(inner, np.int32(excess + distances[lane] * radii[0]))
-        outer = max(outer, np.int32(excess + distances[lane] * radii[1]))
-    return int(inner), int(outer)
-
-
-@compile_inlined
-def _fit_limits(
-    block_count: int, queries: Array, cutoffs: Array, targets: BlockIndex, tile: Tile, pruner: Pruner
+def _select_blocks(
+    lane_count: int, radius: int, extra_scale: int, targets: BlockIndex, costs: Costs, scale: int, pruner: Pruner
 ) -> int:
-    """Keep the blocks that may pass the first bound, compute their `limits`, and return their count."""
-    count = 0
-    for start in range(0, block_count, TILE_ROWS):
-        blocks = pruner.blocks[start : min(start + TILE_ROWS, block_count)]
-        for row in range(len(blocks)):
-            load_row(tile, row, targets.centroid_words[blocks[row]], -pruner.block_dots[blocks[row]] << KEY_SHIFT)
-        score_block(tile, len(blocks), queries)
-        for row in range(len(blocks)):
-            block = blocks[row]
-            radii = targets.inner_radii[block], targets.outer_radii[block]
-            inner, outer = _find_margins(tile.scores[row * BLOCK_SIZE :], cutoffs, pruner.distances, radii)
-            # The margin is convex in the radius, so the chord between the two known values is an upper bound.
-            slope = int((outer - inner) / max(radii[1] - radii[0], 1)) + 1
-            pruner.blocks[count], pruner.slopes[block], pruner.limits[block] = block, slope, slope * radii[0] - inner
-            count += (pruner.block_bounds[block] + outer > 0) | (pruner.has_forced_target[block] > 0)
+    """Write the blocks that may hold a score above a cutoff to `pruner.blocks`, and return their count."""
+    square, excess, count = compute_dot(pruner.centroid, pruner.centroid), _LOWEST, 0
+    for lane in range(lane_count):
+        excess = max(excess, pruner.dots[lane] - square + pruner.reaches[lane])
+    factor = np.int32(max(scale, _MIN_BLOCK_SCALE))
+    for block in range(len(targets.blocks)):
+        dot = pruner.block_dots[block]
+        distance = np.int32(np.sqrt(np.float32(np.int32(square - 2 * dot + targets.centroid_squares[block]))))
+        distance = np.int32((distance + 1) * factor) // EXACT_SCALE
+        slope = np.int32(distance + np.int32(targets.radii[block] * extra_scale + EXACT_SCALE - 1) // EXACT_SCALE)
+        pruner.block_bounds[block] = bound = np.int32(costs.block_reaches[block] + slope * targets.radii[block])
+        pruner.flags[block] = np.int32(bound + dot + excess + distance * radius) > 0
+    for block in range(len(targets.blocks)):
+        pruner.blocks[np.uint64(count)] = block
+        count += pruner.flags[block]
     return count
 
 
 @compile_inlined
-def _append_targets(block: int, scores: Array, costs: Array, radii: Array, pruner: Pruner, selection: Array) -> int:
-    """Write the targets of `block` that pass the first bound to `selection`, and return their count."""
-    flags, is_forced, slope, limit = pruner.flags, pruner.is_forced[block], pruner.slopes[block], pruner.limits[block]
-    has_flag, count = np.int32(0), 0
+def _load_queries(queries: BlockIndex, entries: Array, ring: Ring, pruner: Pruner) -> int:
+    """Store the batch in `ring`, with the offsets of the second term minus their maximum, which is returned."""
+    largest, lane = _LOWEST, 0
+    for index in range(len(entries)):
+        largest = max(largest, pruner.reaches[index])
+    for index in range(len(entries) + len(entries) % 2 + 2 * WIDTH):
+        entry, reach = np.uint32(entries[np.uint64(lane)]), pruner.reaches[np.uint64(lane)]
+        offset = max(reach - largest, _MIN_OFFSET) - queries.biases[entry]
+        store_vector(ring, index % 2, index // 2, queries.words[entry], offset)
+        lane = lane + 1 if lane + 1 < len(entries) else 0
+    return largest
+
+
+@compile_borrowing
+def _flag_targets(dots: Array, reaches: Array, square_distances: Array, scale: int, limit: int, flags: Array) -> bool:
+    has_flag = np.uint8(0)
     for lane in range(BLOCK_SIZE):
-        flag = np.int32((np.int32(scores[lane] - costs[lane] + slope * radii[lane]) > limit) | is_forced[lane])
-        flags[lane], is_forced[lane], has_flag = flag, 0, np.int32(has_flag | flag)
-    if has_flag:
-        for lane in range(BLOCK_SIZE):
-            selection[np.uint64(count)] = block * BLOCK_SIZE + lane
-            count += flags[lane]
-    pruner.has_forced_target[block] = 0
-    return count
+        extra = np.int32(square_distances[lane] * np.int32(scale)) >> 4
+        flags[lane] = flag = np.uint8(np.int32(dots[lane] + reaches[lane] + extra) > np.int32(limit))
+        has_flag = np.uint8(has_flag | flag)
+    return bool(has_flag)
 
 
 @compile_inlined
 def select_targets(
-    queries: Array,
-    query_count: int,
+    queries: BlockIndex,
+    entries: Array,
     cutoffs: Array,
     targets: BlockIndex,
-    costs: Array,
-    radius_scale: int,
-    tile: Tile,
+    costs: Costs,
+    scale: int,
+    ring: Ring,
     pruner: Pruner,
     selection: Array,
 ) -> int:
-    """Write the targets that may exceed the cutoff of one of `queries` to `selection`, and return their count."""
-    block_count, count = _select_blocks(cutoffs[:query_count], targets, radius_scale, pruner), 0
-    for lane in range(query_count):
-        pruner.distances[lane] = pruner.distances[lane] * radius_scale // EXACT_RADIUS_SCALE
-    block_count = _fit_limits(block_count, queries, cutoffs, targets, tile, pruner)
-    load_row(tile, np.int64(0), pruner.centroid.view(np.int32), np.int64(0))
-    for block in pruner.blocks[:block_count]:
-        score_block(tile, np.int64(1), targets.packed[block])
-        block_costs = costs[block * BLOCK_SIZE :]
-        count += _append_targets(block, tile.scores, block_costs, targets.radii[block], pruner, selection[count:])
+    """Write the targets that may exceed the cutoff of one of `entries` to `selection`, and return their count."""
+    radius, extra_scale = _compute_reaches(cutoffs[: len(entries)], targets, scale, pruner)
+    block_count = _select_blocks(len(entries), radius, extra_scale, targets, costs, scale, pruner)
+    largest = _load_queries(queries, entries, ring, pruner)
+    bias, flags, count = compute_bias(pruner.centroid), pruner.flags, 0
+    for start in range(0, block_count, BLOCK_SIZE):
+        blocks = pruner.blocks[start : min(start + BLOCK_SIZE, block_count)]
+        for lane in range(len(blocks)):
+            store_lane(pruner.gathered_centroids, lane, targets.centroid_words[blocks[lane]])
+        fill_values(pruner.maxima, np.int64(-(1 << 15)))
+        raise_maxima(
+            pruner.gathered_centroids.values, ring.values, ring.offsets, (len(entries) + 1) // 2, pruner.maxima
+        )
+        for index in range(len(blocks)):
+            block, term = blocks[index], pruner.maxima[index] + largest
+            if pruner.block_bounds[block] + term <= 0:
+                continue
+            reaches, limit = costs.reaches[block * BLOCK_SIZE :], pruner.block_dots[block] - term
+            compute_block_dots(targets.blocks[block : block + 1], pruner.centroid_block.values, bias, pruner.dots)
+            if _flag_targets(
+                pruner.dots, reaches, targets.square_distances[block * BLOCK_SIZE :], extra_scale, limit, flags
+            ):
+                for lane in range(BLOCK_SIZE):
+                    selection[np.uint64(count)] = block * BLOCK_SIZE + lane
+                    count += flags[lane]
     return count

@@ -8,18 +8,16 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.assignment import schedule
 from fedmatch.assignment.auction import Auction
+from fedmatch.assignment.products import DIMENSION, MAX_NORM, pad_vectors
 from fedmatch.assignment.refinement import center_prices, complete_matching, compute_pair_dots, rank_dots
-from fedmatch.assignment.tiles import compute_dense_maxima
 from fedmatch.numerics.kernels import compile_kernel
 from fedmatch.numerics.vectors import freeze_array
 
-VECTOR_NORM = 2048
+VECTOR_NORM = 110  # Rounding 16 coordinates keeps it within `MAX_NORM`.
 UNIT = VECTOR_NORM**2  # The dot product of a correlation of 1.
 GAP_TOLERANCE = 1e-3
-MAX_NORM = 2800  # Keeps every weight below 2**24, and 8 times a coordinate within int16.
-MAX_DIMENSION = 512
 MAX_SIZE = 1_000_000
-_EXTRA_PASS_COUNT, _EXTRA_ROUND_COUNT = 10, 50
+_EXTRA_PASS_COUNT, _EXTRA_ROUND_COUNT = 40, 100
 _MAX_REPAIRS = 2
 _FULL_MATCHING_MARGIN = UNIT // 64
 
@@ -59,24 +57,16 @@ def _compute_squared_norms(left: Array, right: Array) -> list[Array]:
     """Validate both sides and return the squared norms of their vectors."""
     squared_norms = []
     for name, vectors in (("left", left), ("right", right)):
-        if vectors.dtype != np.int16 or vectors.ndim != 2:
-            raise ValueError(f"{name} must be a 2-D int16 array, got {vectors.dtype} with shape {vectors.shape}")
-        if len(vectors) > MAX_SIZE or not 1 <= vectors.shape[1] <= MAX_DIMENSION:
-            raise ValueError(f"{name} has shape {vectors.shape}; it must be within ({MAX_SIZE}, 1 to {MAX_DIMENSION})")
-        squared_norms.append(_sum_squares(freeze_array(vectors, np.int16)))
+        if vectors.dtype != np.int8 or vectors.ndim != 2:
+            raise ValueError(f"{name} must be a 2-D int8 array, got {vectors.dtype} with shape {vectors.shape}")
+        if len(vectors) > MAX_SIZE or not 1 <= vectors.shape[1] <= DIMENSION:
+            raise ValueError(f"{name} has shape {vectors.shape}; it must be within ({MAX_SIZE}, 1 to {DIMENSION})")
+        squared_norms.append(_sum_squares(freeze_array(vectors, np.int8)))
         if (largest := squared_norms[-1].max(initial=0)) > MAX_NORM**2:
             raise ValueError(f"{name} has a vector of norm {math.sqrt(largest):.0f}; the maximum is {MAX_NORM}")
     if left.shape[1] != right.shape[1]:
         raise ValueError(f"left and right must have the same dimension, got {left.shape[1]} and {right.shape[1]}")
     return squared_norms
-
-
-def find_best_dots(left: Array, right: Array) -> Array:
-    """Return the exact maximum dot product of each row of `left` with the rows of `right`."""
-    _compute_squared_norms(left, right)
-    if len(right) == 0:
-        raise ValueError("right has no rows")
-    return compute_dense_maxima(left, right)
 
 
 def _certify_matching(auction: Auction, prices: Array, threshold: int) -> Assignment:
@@ -88,12 +78,13 @@ def _certify_matching(auction: Auction, prices: Array, threshold: int) -> Assign
     row_duals = auction.compute_feasible_duals(prices).astype(np.int64) + auction.threshold - threshold
     column_duals = prices[columns.entries].astype(np.int64)
     for _ in range(_EXTRA_PASS_COUNT):
-        partners = complete_matching(rows, columns, threshold)
+        partners = complete_matching(rows, columns, auction.threshold)
         row_entries = np.flatnonzero(partners >= 0).astype(np.int32)
-        dots = compute_pair_dots(rows.vectors, columns.vectors, row_entries, partners[row_entries])
+        dots = compute_pair_dots(rows.index.vectors, columns.index.vectors, row_entries, partners[row_entries])
         gap = int(row_duals.sum()) + int(column_duals.sum()) - int(dots.sum()) + threshold * len(dots)
         mean_gap = gap / (UNIT * len(row_duals))
-        if not 0 < mean_gap - GAP_TOLERANCE < auction.compute_excess() / UNIT:
+        unmatched_sum = int(row_duals[rows.get_partners() < 0].sum()) + columns.sum_active_duals()
+        if not (0 < mean_gap - GAP_TOLERANCE < unmatched_sum / (UNIT * len(row_duals)) and auction.compute_excess()):
             break
         auction.run_passes(schedule.choose_settings(auction)._replace(round_count=_EXTRA_ROUND_COUNT))
     return Assignment(row_entries, partners[row_entries], dots, row_duals, column_duals, mean_gap)
@@ -131,7 +122,10 @@ def solve_assignment(left: Array, right: Array, threshold: int) -> Assignment:
 
     # All thresholds below every dot product have the same optimum, which matches the whole smaller side.
     limited_threshold = max(threshold, -max_dot - _FULL_MATCHING_MARGIN)
-    vectors = [sides[side].take(indices[side], axis=0) for side in (smaller, larger)]
+    vectors = [
+        pad_vectors(sides[side].take(indices[side], axis=0), len(indices[side]), slice(None))
+        for side in (smaller, larger)
+    ]
     auction = Auction(vectors[0], vectors[1], limited_threshold)
     result = _run_until_certified(auction, threshold)
     for index, side, entries, side_duals in (

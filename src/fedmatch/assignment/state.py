@@ -9,11 +9,12 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.assignment.index import build_index, find_entries, partition_vectors
-from fedmatch.assignment.scan import CANDIDATE_COUNT
-from fedmatch.assignment.tiles import EXCLUDED_PRICE, Integer
-from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined, compile_kernel
+from fedmatch.assignment.index import build_index
+from fedmatch.assignment.products import Integer
+from fedmatch.assignment.scan import Candidates, create_candidates
+from fedmatch.numerics.kernels import compile_borrowing, compile_inlined, compile_kernel
 
+EXCLUDED_PRICE = (1 << 15) - 1  # Above every weight.
 _MIN_CLASS_SIZE = 6  # journal/assignment-ties.md
 _HASH_MULTIPLIER = 0x9E3779B97F4A7C15
 
@@ -23,8 +24,7 @@ class AuctionState(NamedTuple):
 
     duals: Array  # At least 0; the duals of a matched pair add up to its weight. They are the other side's prices.
     partners: Array  # -1 if unmatched.
-    candidates: Array  # int32[entry, targets followed by their weights]; an empty slot has weight -EXCLUDED_PRICE.
-    bounds: Array  # Estimated bound on the scores of all other targets.
+    candidates: Candidates
     labels: Array  # The entry's class, or -1.
     members: Array  # The entries of all classes, by class and in ascending order.
     offsets: Array  # Of each class in `members`.
@@ -108,24 +108,27 @@ def _find_active_entries(duals: Array, partners: Array, entries: Array) -> Array
     return active[:count]
 
 
-class Side:
-    """The index and the auction state of the rows (`number` 0) or the columns (1)."""
+@compile_borrowing
+def _sum_active_duals(duals: Array, partners: Array) -> int:
+    total = 0
+    for entry in range(len(duals)):
+        total += duals[entry] * ((partners[entry] < 0) & (duals[entry] < EXCLUDED_PRICE))
+    return total
 
-    def __init__(self, vectors: Array, number: int) -> None:
-        self.number = number
-        self.order, self.layout = partition_vectors(vectors)  # Entry `entries[i]` is the vector `order[i]`.
-        self.entries = find_entries(self.layout["block_sizes"])
-        self.index = build_index(**self.layout)
-        self.vectors = self.index.words.view(np.int16)  # By entry.
+
+class Side:
+    """The index and the auction state of the rows or the columns."""
+
+    def __init__(self, vectors: Array) -> None:
+        self.index, self.entries, self.order = build_index(vectors)  # Entry `entries[i]` is the vector `order[i]`.
         labels, members, offsets = find_classes(self.index.words, self.entries)
         self._copies = np.delete(members, offsets[:-1])
         size = len(self.index.words)
-        self.duals = allocate_aligned((size,), np.int32)
-        self.duals[:], self.duals[self.entries] = EXCLUDED_PRICE, 0
-        candidates = allocate_aligned((size, 2 * CANDIDATE_COUNT), np.int32)
-        self.state = AuctionState(
-            self.duals, np.full(size, -1, np.int32), candidates, np.zeros(size, np.int32), labels, members, offsets
-        )
+        self.duals = np.full(size, EXCLUDED_PRICE, np.int16)
+        self.duals[self.entries] = 0
+        partners = np.full(size, -1, np.int32)
+        self.state = AuctionState(self.duals, partners, create_candidates(size), labels, members, offsets)
+        self.hints = partners.copy()  # For the first scan of an unmatched entry.
         self.seen_prices: Array | None = None  # The other side's duals that the candidates account for.
 
     def get_prices(self) -> Array:
@@ -136,6 +139,9 @@ class Side:
         prices[self._copies] = EXCLUDED_PRICE
         return prices
 
+    def get_vectors(self, positions: slice) -> Array:
+        return self.index.vectors.take(self.entries[positions], axis=0)
+
     def get_partners(self) -> Array:
         return self.state.partners[self.entries]
 
@@ -144,4 +150,4 @@ class Side:
         return _find_active_entries(self.duals, self.state.partners, self.entries)
 
     def sum_active_duals(self) -> int:
-        return int(self.duals[self.find_active_entries()].sum())
+        return _sum_active_duals(self.duals, self.state.partners)

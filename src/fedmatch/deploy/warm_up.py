@@ -75,10 +75,12 @@ def compile_missing_kernels(report_progress: Callable[[str, float], None] = lamb
 
 
 def warm_up_kernels() -> None:
+    from fedmatch.assignment.self_test import check_solver
     from fedmatch.method.self_test import check_kernels
 
     compile_missing_kernels()
     check_kernels()
+    check_solver()
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@ from pathlib import Path
 from prometheus_client import Summary
 
 from fedmatch.arrays import decode_arrays, encode_arrays
+from fedmatch.assignment.self_test import check_solver
 from fedmatch.assignment.threads import SCAN_THREADS
 from fedmatch.atlas.alignment.shard import align_datasets
 from fedmatch.errors import InputError
@@ -60,4 +61,5 @@ async def serve_shard(directory: Path) -> None:
         raise InputError(f"the configuration in {directory} lists no servers")
     SCAN_THREADS.set_thread_count(config.thread_count or get_default_thread_count())
     check_kernels()
+    check_solver()
     await _Shard(directory, config).serve()

@@ -8,6 +8,7 @@ import numpy as np
 from scipy.optimize import linear_sum_assignment
 
 from fedmatch.arrays import Array, encode_arrays
+from fedmatch.assignment.products import DIMENSION
 from fedmatch.assignment.solver import GAP_TOLERANCE, UNIT, VECTOR_NORM, Assignment
 
 SHARED_INPUT_NAMES = (
@@ -21,9 +22,16 @@ SHARED_INPUT_NAMES = (
 )
 
 
+def encode_unit_vectors(vectors: Array) -> Array:
+    norms = np.maximum(np.linalg.norm(vectors, axis=1, keepdims=True), 1e-9)
+    return np.rint(vectors * VECTOR_NORM / norms).astype(np.int8)
+
+
 def load_shared_input(data_directory: Path, name: str) -> tuple[Array, Array, int]:
+    """Return the problem on the leading axes of the stored vectors."""
     with np.load(data_directory / "assignment" / f"{name}.npz") as arrays:
-        return arrays["left"], arrays["right"], round(float(arrays["tau"]) * UNIT)
+        left, right = (encode_unit_vectors(arrays[side][:, :DIMENSION].astype(float)) for side in ("left", "right"))
+        return left, right, round(float(arrays["tau"]) * UNIT)
 
 
 def generate_clusters(
@@ -43,7 +51,7 @@ def generate_clusters(
         weights = np.geomspace(0.01, 1, cluster_count) * imbalance ** generator.uniform(-0.5, 0.5, cluster_count)
         labels = generator.choice(cluster_count, size, p=weights / weights.sum())
         vectors = centers[labels] + axis_scales[labels] * generator.normal(size=(size, dimension))
-        sides.append(np.rint(vectors * VECTOR_NORM / np.linalg.norm(vectors, axis=1, keepdims=True)).astype(np.int16))
+        sides.append(encode_unit_vectors(vectors))
     return sides
 
 

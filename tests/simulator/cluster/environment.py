@@ -122,6 +122,7 @@ def _list_replacements(loop, network, databases):
         transfers: {"get_request_identity": network.get_request_identity},
         shard: {
             "check_kernels": bool,
+            "check_solver": bool,
             "Worker": lambda: SimpleNamespace(execute_call=lambda solve, _: asyncio.sleep(0.3, solve())),
             "_solve": solve_round,
         },

@@ -3,7 +3,8 @@
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
-from fedmatch.assignment.solver import UNIT, VECTOR_NORM, Assignment, find_best_dots, solve_assignment
+from fedmatch.assignment.dense import find_best_dots
+from fedmatch.assignment.solver import UNIT, VECTOR_NORM, Assignment, solve_assignment
 from fedmatch.errors import InputError
 from fedmatch.lineages.names import FULL_MASK, encode_lineages
 from fedmatch.lineages.overlap import Overlap
@@ -39,7 +40,7 @@ _DOUBT_WIDTH = 0.05
 def _assign_rows(protein: Array, rna: Array) -> Assignment:
     """Pair the nonzero rows of two int8 embeddings."""
     protein, rna = (
-        encode_values(normalize_rows(values.astype(np.float32)), VECTOR_NORM, np.int16) for values in (protein, rna)
+        encode_values(normalize_rows(values.astype(np.float32)), VECTOR_NORM, np.int8) for values in (protein, rna)
     )
     best_dots = find_best_dots(protein[protein.any(axis=1)][:_THRESHOLD_SAMPLE_SIZE], rna)
     median_dot = float(np.median(best_dots)) if len(best_dots) else 0.0
