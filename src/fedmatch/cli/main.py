@@ -71,6 +71,8 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # Huge pages inflate the heap, and a virtual machine is slow to provide new ones; see journal/speed-sites.md.
     os.environ.setdefault("NUMPY_MADVISE_HUGEPAGE", "0")
+    # Arrow's own allocator reserves 1 GiB, which counts towards a data segment limit, and keeps what numpy could reuse.
+    os.environ.setdefault("ARROW_DEFAULT_MEMORY_POOL", "system")
     # Column names may hold characters that the terminal's encoding lacks.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")

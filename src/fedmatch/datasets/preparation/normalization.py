@@ -205,7 +205,10 @@ def fit_normalization(
         # A constant feature would otherwise vary with the size factor.
         moments = compute_moments(sample, feature_count)
         is_included = ~moments.is_constant | (moments.nonzero_counts == 0)
-        sample = [block._replace(values=np.maximum(block.values, 0)) for block in sample]
+        sample = [
+            block._replace(values=np.maximum(block.values, 0)) if (block.values < 0).any() else block
+            for block in sample
+        ]
         means = compute_moments(sample, feature_count).means * is_included
         weights = is_included * np.minimum(
             1, _MAX_GENE_SHARE * sum_rows(means[None])[0] / np.where(means > 0, means, 1)

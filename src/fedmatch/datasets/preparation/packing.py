@@ -9,6 +9,7 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.blocks import Block, compute_offsets
 from fedmatch.numerics.kernels import compile_borrowing
+from fedmatch.numerics.vectors import freeze_array
 
 _ESCAPE = 15
 
@@ -93,7 +94,8 @@ def unpack_rows(parts: Sequence[PackedRows], rows: Array | None = None) -> Block
     for part in parts:
         gaps, values = np.zeros(len(part.gaps) + 1, np.int32), np.zeros(len(part.values) + 1, np.float32)
         gaps[:-1], values[:-1] = part.gaps, part.values
-        _unpack_entries(part._replace(gaps=gaps, values=values), rows[start : start + len(part.lengths)], block)
+        codes = freeze_array(part.codes, np.uint8)
+        _unpack_entries(PackedRows(part.lengths, codes, gaps, values), rows[start : start + len(part.lengths)], block)
         start += len(part.lengths)
     return block
 

@@ -5,15 +5,16 @@ Later steps take the cells in the order of their hashes, so no result depends on
 
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import pairwise
 from typing import IO
 
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.preparation.blocks import Block, concatenate_blocks, map_blocks
+from fedmatch.datasets.preparation.blocks import Block, map_blocks
 from fedmatch.datasets.preparation.cells import DistinctCells, find_distinct_cells
 from fedmatch.datasets.preparation.donors import RowDonors
-from fedmatch.datasets.preparation.packing import encode_rows, pack_rows
+from fedmatch.datasets.preparation.packing import PackedRows, encode_rows, pack_rows, unpack_rows
 from fedmatch.datasets.preparation.sampling import EMPTY_HASH, SampledCells, Sampling
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource, ValueScale
@@ -37,7 +38,7 @@ class Sample:
     row_hashes: Array
     """uint64[row]: a hash of the values, which is `EMPTY_HASH` if all are zero."""
     row_donors: Array
-    model_rows: Block
+    model_rows: list[PackedRows]
     """The non-empty rows with the smallest hashes. The normalisation and the components are fitted on them."""
     model_hashes: Array
 
@@ -62,8 +63,12 @@ class Sample:
         """Return those of `model_rows` that have the ascending, distinct `hashes`, in that order."""
         model_hashes, rows = np.unique(self.model_hashes, return_index=True)
         rows = rows[hashes[np.minimum(np.searchsorted(hashes, model_hashes), len(hashes) - 1)] == model_hashes]
-        block_indices = np.cumsum(np.diff(self.model_rows.offsets)[rows]) // _ENTRIES_PER_MODEL_BLOCK
-        return [self.model_rows.take_rows(part) for part in np.split(rows, np.flatnonzero(np.diff(block_indices)) + 1)]
+        ranks = np.full(len(self.model_hashes), len(rows))
+        ranks[rows] = np.arange(len(rows))
+        block = unpack_rows(self.model_rows, np.argsort(np.argsort(ranks, kind="stable")))
+        block_indices = block.offsets[1 : len(rows) + 1] // _ENTRIES_PER_MODEL_BLOCK
+        bounds = [0, *(np.flatnonzero(np.diff(block_indices)) + 1).tolist(), len(rows)]
+        return [block.slice_rows(slice(*item)) for item in pairwise(bounds)]
 
 
 @compile_kernel
@@ -136,5 +141,6 @@ def draw_sample(
             entry_count = sum(len(block.values) for block, _ in model_parts)
     rows, hashes = map(np.concatenate, zip(*parts, strict=True))
     blocks, model_hashes = zip(*model_parts, strict=True)
-    model_cells = concatenate_blocks(list(blocks)), np.concatenate(model_hashes)
+    packed_blocks = workers.map_items(lambda block: pack_rows(block, np.arange(block.row_count)), blocks)
+    model_cells = list(packed_blocks), np.concatenate(model_hashes)
     return Sample(cells, value_scale, donors.names, rows, hashes, donors.indices[rows], *model_cells)
