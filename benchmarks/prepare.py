@@ -16,6 +16,8 @@ import time
 from itertools import product
 from pathlib import Path
 
+import psutil
+
 from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite
 from fedmatch.synthetic.truth import list_lineages
 from fedmatch.synthetic.writer import write_site
@@ -30,25 +32,25 @@ def parse_case(text: str) -> SyntheticSite:
     return SyntheticSite(side, int(float(cell_count)), 1, 1, *scenario)
 
 
-def measure_command(command: list, memory_bytes: int) -> tuple[dict, str]:
+def measure_command(command: list, directory: Path, memory_bytes: int) -> tuple[dict, str]:
     """RLIMIT_DATA covers all private memory, also what is reserved and never touched, but no file cache."""
 
     def limit_memory() -> None:
-        resource.setrlimit(resource.RLIMIT_DATA, (memory_bytes, memory_bytes))
+        resource.setrlimit(resource.RLIMIT_DATA, (memory_bytes or resource.RLIM_INFINITY,) * 2)
 
-    start = time.perf_counter()
-    with subprocess.Popen(
-        command,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        text=True,
-        preexec_fn=limit_memory if memory_bytes else None,
-    ) as process:
-        output = process.stdout.read()
+    start, figures = time.perf_counter(), {}
+    with tempfile.TemporaryFile("w+") as log:
+        process = psutil.Popen(command, stdout=log, stderr=log, preexec_fn=limit_memory)
+        while process.status() != psutil.STATUS_ZOMBIE:
+            if not figures and any(directory.glob("*/preparing-*/import")):
+                figures["import_core_seconds"] = round(sum(process.cpu_times()[:2]), 1)
+            time.sleep(0.1)
         _, status, usage = os.wait4(process.pid, 0)
-    figures = {
-        "seconds": round(time.perf_counter() - start, 1),
+        log.seek(0)
+        output = log.read()
+    figures |= {
         "core_seconds": round(usage.ru_utime + usage.ru_stime, 1),
+        "seconds": round(time.perf_counter() - start, 1),
         "peak_gib": round(usage.ru_maxrss / 2**20, 2),
     }
     return figures | ({"error": output[-300:]} if status else {}), output
@@ -56,7 +58,7 @@ def measure_command(command: list, memory_bytes: int) -> tuple[dict, str]:
 
 def measure_preparation(python: str, site: SyntheticSite, path: Path, thread_count: int, memory_bytes: int = 0) -> dict:
     lineages = list_lineages(SyntheticSite(site.side, _WARM_UP_CELL_COUNT, 1, 1, site.scenario))
-    with tempfile.TemporaryDirectory(dir=path.parent) as name:
+    with tempfile.TemporaryDirectory() as name:
         program, directory = [python, "-m", "fedmatch"], Path(name, "site")
         options = ["--directory", directory, "--name", "north"]
         subprocess.run(
@@ -66,7 +68,7 @@ def measure_preparation(python: str, site: SyntheticSite, path: Path, thread_cou
         config_path.write_text(re.sub(r"(?s)servers = \[.*?\]\n", "", config_path.read_text()))
         options += ["--side", site.side, "--lineages", ",".join(lineages), "--donor-column", DONOR_COLUMN]
         figures, output = measure_command(
-            [*program, "site", "prepare", path, *options, f"--threads={thread_count}"], memory_bytes
+            [*program, "site", "prepare", path, *options, f"--threads={thread_count}"], directory, memory_bytes
         )
     if counts := re.search(r"of which ([\d,]+) are in", output):
         figures["local_cells"] = site.cell_count - int(counts[1].replace(",", ""))
