@@ -27,6 +27,8 @@ from fedmatch.results.fields import SITE_WARNING_KEYS
 from fedmatch.results.lookup import FieldsSource, ResultSource, load_cells, open_export
 from fedmatch.site.atlas_export import open_atlas
 from fedmatch.site.export import WARNING_KEYS, open_fields
+from fedmatch.site.storage.layout import load_readable_layout
+from fedmatch.site.storage.results import expand_site_run_id
 from fedmatch.storage.temporary import create_temporary_directory
 
 if TYPE_CHECKING:
@@ -263,7 +265,7 @@ def annotate(
     result_path : path
         An exported .h5ad file or, with `run_id` or `atlas`, a site's directory.
     run_id : str, optional
-        The run whose result to read from the site's directory.
+        The id or name of the run whose result to read from the site's directory.
     atlas : str, optional
         The atlas whose consensus to read from the site's directory instead.
     dataset : str, optional
@@ -315,6 +317,7 @@ def _open_result(
         with open_export(path) as source:
             yield source
     else:
+        run_id = expand_site_run_id(load_readable_layout(path), run_id)
         with open_fields(path, run_id, offline=offline, selection=selection) as fields:
             yield FieldsSource(fields)
 

@@ -9,6 +9,7 @@ import warnings
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from datetime import datetime
 from functools import cached_property
 from numbers import Integral
 from pathlib import Path
@@ -23,7 +24,15 @@ from fedmatch.protocol.atlas import AtlasSettings
 from fedmatch.protocol.atlas_api import AtlasStatus
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.prefixes import expand_run_id
-from fedmatch.protocol.records import RUN_ID_PATTERN, RunCommand, RunRecord, RunRequest, Signed, compute_run_id
+from fedmatch.protocol.records import (
+    RUN_ID_PATTERN,
+    RUN_NAME_PATTERN,
+    RunCommand,
+    RunRecord,
+    RunRequest,
+    Signed,
+    compute_run_id,
+)
 from fedmatch.protocol.releases import ReleaseKind, ReleaseRequest, create_release_request
 from fedmatch.protocol.spec import (
     DEFAULT_SAMPLE_SIZE,
@@ -36,6 +45,7 @@ from fedmatch.protocol.spec import (
 )
 from fedmatch.replication.client import IncompleteListError, QuorumClient
 from fedmatch.replication.replies import merge_statuses
+from fedmatch.replication.search import RunQuery, collect_datasets, search_runs
 from fedmatch.transport.servers import encode_request
 
 if TYPE_CHECKING:
@@ -82,7 +92,7 @@ class Client:
 
     def _query_status(self, request: api.GetStatus | api.ResumeRun) -> api.RunStatus:
         try:
-            status = merge_statuses(self._servers.read_statuses(request, _validate_run_id(request.run_id)))
+            status = merge_statuses(self._servers.read_statuses(request, request.run_id))
         except (NotFoundError, UnavailableError) as error:
             self._repeat_requests(request.run_id, error)
             status = merge_statuses(self._servers.read_statuses(request, request.run_id))
@@ -118,6 +128,7 @@ class Client:
         protein_site: str,
         rna_site: str,
         *,
+        name: str | None = None,
         protein_dataset: str | None = None,
         rna_dataset: str | None = None,
         links: str | os.PathLike[str] | Iterable[tuple[str, str]] | None = None,
@@ -132,6 +143,7 @@ class Client:
     ) -> RunPlan:
         """Resolve the datasets and links of a run and sign its request, without submitting it.
 
+        Every method that takes a run id also takes the run's `name`.
         A dataset name is needed only where a site publishes several. `links` is a CSV file or (protein, gene) pairs;
         by default the built-in table links the markers. Links that contradict it need `accept_conflicting_links`.
         `protein_where` and `rna_where` restrict a side's result to some cell types: `"COLUMN=V1,V2"`, or
@@ -144,6 +156,11 @@ class Client:
         parameters = create_parameters(seed, sample_size, accept_inconclusive)
         protein_filter = create_filter("protein", protein_where, protein_region)
         rna_filter = create_filter("rna", rna_where, rna_region)
+        if name is not None and not (isinstance(name, str) and re.match(RUN_NAME_PATTERN, name)):
+            raise InputError(
+                "a run's name has up to 63 letters, digits, dots, hyphens and underscores, starts with a letter or "
+                f"digit, and is not 8 or more hexadecimal digits; got {name!r}"
+            )
         if protein_site == rna_site:
             raise InputError(f"protein_site and rna_site must differ, but both are {protein_site}")
         server, sites = self._servers.read_sites((protein_site, rna_site))
@@ -164,7 +181,15 @@ class Client:
         )
         researcher = read_identity(self._directory).name
         request = _validate_fields(
-            RunRequest(secrets.token_hex(16), researcher, protein_site, rna_site, spec, (protein.name, rna.name))
+            RunRequest(
+                secrets.token_hex(16),
+                researcher,
+                protein_site,
+                rna_site,
+                spec,
+                (protein.name, rna.name),
+                name or msgspec.UNSET,
+            )
         )
         signed_request = self._sign_statement(self._place_request(request, server))
         return RunPlan(compute_run_id(signed_request.body), signed_request, resolved)
@@ -195,7 +220,7 @@ class Client:
         return self.submit_plan(self.plan_run(protein_site, rna_site, **options), is_new=True)
 
     def get_status(self, run_id: str) -> api.RunStatus:
-        return self._query_status(api.GetStatus(run_id))
+        return self._query_status(api.GetStatus(self.expand_run_id(run_id)))
 
     def wait_for_run(
         self,
@@ -208,6 +233,7 @@ class Client:
 
         Outages of the servers are waited out. `on_progress` gets the status after each round and every few seconds.
         """
+        run_id = self.expand_run_id(run_id)
         deadline = time.monotonic() + (float("inf") if timeout_seconds is None else timeout_seconds)
         status, interval_seconds, report_time = None, _MIN_POLL_SECONDS, time.monotonic()
         while True:
@@ -240,7 +266,8 @@ class Client:
         That takes a server and both sites, or all the run's servers and one site. After an `UnavailableError` the run
         may still succeed.
         """
-        command = api.CommandRun(self._sign_statement(RunCommand("cancel", _validate_run_id(run_id))))
+        run_id = self.expand_run_id(run_id)
+        command = api.CommandRun(self._sign_statement(RunCommand("cancel", run_id)))
         try:
             replies = self._send_command(command, run_id, self._servers.cancel_run)
         except UnavailableError as error:
@@ -254,7 +281,8 @@ class Client:
 
     def remove_run(self, run_id: str) -> api.RunStatus:
         """Remove an ended run from the run list, and its results from both sites."""
-        command = api.CommandRun(self._sign_statement(RunCommand("remove", _validate_run_id(run_id))))
+        run_id = self.expand_run_id(run_id)
+        command = api.CommandRun(self._sign_statement(RunCommand("remove", run_id)))
         try:
             replies = self._send_command(command, run_id, self._servers.write_request)
         except UnavailableError as error:
@@ -276,7 +304,7 @@ class Client:
 
     def resume_run(self, run_id: str) -> api.RunStatus:
         """Retry a paused run now instead of after its backoff."""
-        return self._query_status(api.ResumeRun(run_id))
+        return self._query_status(api.ResumeRun(self.expand_run_id(run_id)))
 
     def transfer_labels(
         self, run_id: str, column: str, *, sender: Side = "rna", on_progress: Callable[[float], None] | None = None
@@ -318,7 +346,7 @@ class Client:
             self._sign_statement(create_release_request(run.run_id, run.version, sender, kind, tuple(map(str, names))))
         )
         while True:
-            _, status = self._servers.query_server(request, api.ReleaseStatus, run_id, _RELAY_SECONDS)
+            _, status = self._servers.query_server(request, api.ReleaseStatus, run.run_id, _RELAY_SECONDS)
             if status.reason is not None:
                 raise (PolicyError if status.state == "refused" else InputError)(status.reason)
             if on_progress is not None:
@@ -329,18 +357,55 @@ class Client:
 
     def get_record(self, run_id: str) -> RunRecord:
         """Return the run's request, and the version and report of each committed round."""
-        return self._servers.read_record(_validate_run_id(run_id))
+        return self._servers.read_record(self.expand_run_id(run_id))
 
-    def list_runs(self, count: int = 100, *, include_unfinished: bool = False) -> list[api.RunStatus]:
+    def list_runs(
+        self,
+        count: int = 100,
+        *,
+        include_unfinished: bool = False,
+        name: str | None = None,
+        researcher: str | None = None,
+        site: str | None = None,
+        state: api.RunState | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
+    ) -> list[api.RunStatus]:
         """Return the `count` newest runs that the sites' policies let this researcher see, newest first.
 
-        `include_unfinished` adds the older runs that have not ended.
+        `include_unfinished` adds the older runs that have not ended. The other options select runs before `count`
+        applies: `name` may have the wildcards `*` and `?`, and the submit must be at or after `since` and before
+        `until`. They search the newest 10,000 runs, and warn if an older one might have been listed.
         """
-        return self._servers.list_runs(count, bool(include_unfinished))
+        query = RunQuery(name, researcher, site, state, since, until)
+        if query == RunQuery():
+            return self._servers.list_runs(count, bool(include_unfinished))
+        return search_runs(lambda size: self._servers.list_runs(size, bool(include_unfinished)), query, count)
 
-    def expand_run_id(self, prefix: str) -> str:
-        """Return the id of the one listed run that starts with `prefix`. The other methods take full ids."""
-        return expand_run_id(prefix, lambda: self._find_run_ids(prefix))
+    def list_datasets(self) -> dict[str, DatasetInfo]:
+        """Return by "SITE/DATASET" the datasets that this researcher may use, also those of absent sites."""
+        return collect_datasets(self.get_overviews())
+
+    def describe_methods(self, run_id: str) -> str:
+        """Return a paragraph for a publication's methods, with the release, the floors and the options of a run."""
+        from fedmatch.report.methods import describe_methods
+
+        return describe_methods(self.get_record(run_id), self.list_datasets())
+
+    def expand_run_id(self, text: str) -> str:
+        """Return the id of the one listed run with the name `text`, or whose id starts with it.
+
+        A name selects among the researcher's own runs, and among those of others only if none has it.
+        """
+        return _validate_run_id(
+            expand_run_id(text, lambda: self._find_run_ids(text), lambda: self._find_named_run_ids(text))
+        )
+
+    def _find_named_run_ids(self, name: str) -> list[str]:
+        from fedmatch.pki.signatures import read_identity
+
+        statuses, researcher = self.list_runs(api.MAX_LIST_COUNT, name=name), read_identity(self._directory).name
+        return [status.run_id for status in [s for s in statuses if s.researcher == researcher] or statuses]
 
     def _find_run_ids(self, prefix: str) -> list[str]:
         try:
@@ -354,7 +419,7 @@ class Client:
     def _atlases(self) -> "AtlasClient":
         from fedmatch.atlas.client import AtlasClient
 
-        return AtlasClient(self._directory, self._servers, self.get_overviews)
+        return AtlasClient(self._directory, self._servers, self.list_datasets)
 
     def submit_atlas(
         self,

@@ -17,7 +17,6 @@ from fedmatch.errors import FedmatchError, InputError, NotFoundError, Unavailabl
 from fedmatch.lineages.overlap import SiteLineages, read_overlap
 from fedmatch.pki.identity import NAME_PATTERN
 from fedmatch.pki.signatures import read_identity, sign_message
-from fedmatch.protocol.api import Overview
 from fedmatch.protocol.atlas import (
     MAX_FEATURE_COUNT,
     AtlasHeader,
@@ -28,9 +27,8 @@ from fedmatch.protocol.atlas import (
 )
 from fedmatch.protocol.atlas_api import AtlasStatus, AtlasView
 from fedmatch.protocol.prefixes import expand_run_id
-from fedmatch.protocol.records import RunCommand, RunRecord, Signed
+from fedmatch.protocol.records import RUN_NAME_PATTERN, RunCommand, RunRecord, Signed
 from fedmatch.protocol.spec import SIDES, Side
-from fedmatch.replication.client import select_newest_site
 from fedmatch.transport.servers import ServerPool, encode_request
 
 if TYPE_CHECKING:
@@ -48,8 +46,8 @@ _MAX_SETTINGS_BYTES = 100_000
 
 
 class AtlasClient:
-    def __init__(self, directory: Path, pool: ServerPool, get_overviews: Callable[[], list[Overview]]) -> None:
-        self._directory, self._get_overviews = directory, get_overviews
+    def __init__(self, directory: Path, pool: ServerPool, list_datasets: Callable[[], plan.Datasets]) -> None:
+        self._directory, self._list_datasets = directory, list_datasets
         self._researcher = read_identity(directory).name
         self._servers = AtlasServers(pool, self._researcher)
 
@@ -66,11 +64,6 @@ class AtlasClient:
         if (view := self._find_view(name)) is None or view.status.state == "removed":
             raise NotFoundError(f"researcher {self._researcher} has no atlas {name}; `fedmatch atlas list` shows all")
         return view
-
-    def _list_visible_datasets(self) -> plan.Datasets:
-        views = [site for overview in self._get_overviews() for site in overview.sites]
-        sites = (select_newest_site(v for v in views if v.name == name) for name in {view.name for view in views})
-        return {f"{site.name}/{dataset.name}": dataset for site in sites for dataset in site.datasets}
 
     def _write_records(self, action: str, name: str, records: list[AtlasRecord]) -> AtlasStatus:
         try:
@@ -90,7 +83,7 @@ class AtlasClient:
                     "another name"
                 )
             return self._write_records("submission", name, [record])
-        visible = self._list_visible_datasets()
+        visible = self._list_datasets()
         plan.check_choices(settings.selection, visible, "the datasets that are visible to this researcher")
         datasets = plan.select_datasets(settings, visible)
         _check_named_sites(settings, None, datasets)
@@ -110,7 +103,7 @@ class AtlasClient:
         drop_failed_runs: bool,
     ) -> AtlasStatus:
         """`changes` replaces fields of the settings, but adds to `site_label_columns`."""
-        view, visible = self._read_view(name), self._list_visible_datasets()
+        view, visible = self._read_view(name), self._list_datasets()
         previous, status = self._servers.read_record(view.keys[-1]), view.status
         header, pairs = previous.header, {run.run_id: run.pair for run in status.runs}
         dropped_pairs = [pairs[_expand_run_id(name, prefix, pairs)] for prefix in dropped_run_ids]
@@ -264,7 +257,7 @@ def _list_usable_run_ids(status: AtlasStatus) -> set[str]:
 
 
 def _expand_run_id(name: str, prefix: str, run_ids: Collection[str]) -> str:
-    if (run_id := expand_run_id(prefix, lambda: list(run_ids))) not in run_ids:
+    if re.match(RUN_NAME_PATTERN, prefix) or (run_id := expand_run_id(prefix, lambda: list(run_ids))) not in run_ids:
         raise InputError(f"run {prefix} is not in atlas {name}; `fedmatch atlas status {name} --runs` lists its runs")
     return run_id
 

@@ -2,10 +2,7 @@
 
 import json
 import sys
-import warnings
 from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager
 from datetime import datetime
 from pathlib import Path
 from typing import Annotated
@@ -26,6 +23,7 @@ from fedmatch.cli.options import (
     print_fields,
     print_json,
     print_warning,
+    print_warnings,
     split_names,
 )
 from fedmatch.cli.run_options import AcceptConflictingLinks, AcceptInconclusive
@@ -229,14 +227,6 @@ def _check_output_path(path: Path, suffix: str, force: bool) -> None:
         raise InputError(f"{path} exists; choose another output, or pass --force")
 
 
-@contextmanager
-def _print_warnings() -> Iterator[None]:
-    """Print the client's warnings without a source line."""
-    with warnings.catch_warnings(action="always", category=UserWarning):
-        warnings.showwarning = lambda message, *_: print_warning(str(message))
-        yield
-
-
 @app.command(
     "export", epilog="Example: fedmatch atlas export immune --cluster DIR --genes GZMB,FOXP3 --output map.h5ad"
 )
@@ -254,7 +244,7 @@ def export_map(
 ) -> None:
     """Write every site's populations in the atlas's axes, with their labels. Exits with 6 if a policy forbids it."""
     _check_output_path(output_path, ".h5ad", force)
-    with _print_warnings():
+    with print_warnings():
         data = Client(cluster).load_atlas_map(
             name, genes=split_names(genes), markers=split_names(markers), skip=skip or (), metacells=has_metacells
         )
@@ -285,7 +275,7 @@ def write_fold_changes(
 
     if output_path:
         _check_output_path(output_path, ".csv", force)
-    with _print_warnings():
+    with print_warnings():
         table = Client(cluster).load_atlas_fold_changes(
             name, genes=split_names(genes), markers=split_names(markers), reference=reference, skip=skip or ()
         )
@@ -310,7 +300,7 @@ def write_report(
 ) -> None:
     """Write the map, each site's composition, the agreement of their labels and any outlier as one HTML page."""
     _check_output_path(output_path, ".html", force)
-    with _print_warnings():
+    with print_warnings():
         report = Client(cluster).load_atlas_report(name, skip=skip or ())
     for dataset, label, other_label in report.outliers.itertuples(index=False):
         print_warning(escape_text(f"{dataset} appears to swap the labels {label!r} and {other_label!r}"))

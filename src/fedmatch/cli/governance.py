@@ -199,6 +199,7 @@ def list_site_runs(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
     rows = [
         {
             "run_id": record.run_id,
+            "name": record.request.name or None,
             "submitted_at": datetime.fromtimestamp(record.submitted_at).astimezone(),
             "state": record.outcome.state if record.outcome else "unfinished",
             "protein_site": record.request.protein_site,
@@ -216,7 +217,8 @@ def list_site_runs(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
         "{run_id}  {submitted_at:%Y-%m-%d %H:%M}  {state:<10}  {protein_site} x {rna_site}  seed {seed}  {researcher}"
     )
     for row in rows:
-        print(template.format(**row) + (INCONCLUSIVE_SUFFIX if row["warning"] else ""))
+        name = f"  name {row['name']}" if row["name"] else ""
+        print(template.format(**row) + name + (INCONCLUSIVE_SUFFIX if row["warning"] else ""))
 
 
 @app.command("remove-run", epilog="Example: fedmatch site remove-run RUN_ID --directory site")

@@ -2,7 +2,9 @@
 
 import re
 import sys
-from collections.abc import Mapping
+import warnings
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -24,7 +26,7 @@ ClusterDirectory = Annotated[
     ),
 ]
 RunIdArgument = Annotated[
-    str, typer.Argument(metavar="RUN_ID", help="The id that `run submit` printed, or its first 8 or more characters.")
+    str, typer.Argument(metavar="RUN_ID", help="The run's name, its id, or the id's first 8 or more characters.")
 ]
 PublishFlag = Annotated[
     bool, typer.Option("--publish", help="In a stopped site that is not a copy: store the erasure at the servers.")
@@ -77,12 +79,22 @@ def print_json(value: object) -> None:
 
 def print_fields(fields: Mapping[str, object]) -> None:
     """Print a line for each field that has a value."""
-    print(*(f"{name}: {value}" for name, value in fields.items() if value not in (None, "")), sep="\n")
+    for name, value in fields.items():
+        if value not in (None, ""):
+            print(f"{name}: {value}")
 
 
 def print_warning(warning: str | None) -> None:
     if warning:
         print(f"warning: {warning}", file=sys.stderr)
+
+
+@contextmanager
+def print_warnings() -> Iterator[None]:
+    """Print the client's warnings without a source line."""
+    with warnings.catch_warnings(action="always", category=UserWarning):
+        warnings.showwarning = lambda message, *_: print_warning(str(message))
+        yield
 
 
 def print_links(resolved: "ResolvedLinks") -> None:

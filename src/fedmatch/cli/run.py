@@ -1,10 +1,10 @@
 """`fedmatch run`: the researcher's commands."""
 
 from collections.abc import Sequence
-from datetime import datetime
+from datetime import datetime, timedelta
 from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 import typer
@@ -26,6 +26,7 @@ from fedmatch.cli.options import (
     print_fields,
     print_json,
     print_links,
+    print_warnings,
 )
 from fedmatch.cli.progress import show_progress
 from fedmatch.cli.run_options import (
@@ -38,19 +39,25 @@ from fedmatch.cli.run_options import (
 )
 from fedmatch.client import Client
 from fedmatch.errors import InputError
-from fedmatch.protocol.api import MAX_LIST_COUNT, ReleaseStatus, RunStatus
+from fedmatch.protocol.api import MAX_LIST_COUNT, ReleaseStatus, RunState, RunStatus
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Side
+from fedmatch.protocol.text import escape_text
 from fedmatch.replication.client import IncompleteListError
 
 app = typer.Typer(help="Submit and follow runs.", no_args_is_help=True)
 app.command("report", epilog=report.EPILOG)(report.write_report)
 
 _CANCEL_WAIT_SECONDS = 3.0
+_UNMATCHED_SUFFIX = "  warning: some selected cells have no counterpart"
 _STATUS_FIELDS = (
-    *("run_id", "state", "datasets", "seed", "researcher", "rounds", "version", "run_seconds"),
+    *("run_id", "name", "state", "datasets", "filters", "seed", "researcher", "rounds", "version", "run_seconds"),
     *("common_lineages", "unmatched_lineages", "unmatched_populations", "reason", "warning", "notice", "waiting_for"),
 )
 _DatasetName = Annotated[str | None, typer.Option(help="Needed only if the site publishes several datasets.")]
+
+
+def _create_date_option(description: str) -> Any:
+    return typer.Option(formats=["%Y-%m-%d"], metavar="YYYY-MM-DD", help=description)
 
 
 def _find_run(cluster: Path, prefix: str) -> tuple[Client, str]:
@@ -69,6 +76,7 @@ def _print_status(status: RunStatus, as_json: bool) -> None:
         return
     fields = msgspec.structs.asdict(status) | {"waiting_for": ", ".join(status.waiting_for)}
     fields["datasets"] = _describe_datasets(status)
+    fields["filters"] = "; ".join(status.filters)
     fields["common_lineages"] = ", ".join(status.common_lineages or ())
     fields["unmatched_lineages"] = "; ".join(status.unmatched_lineages)
     fields["unmatched_populations"] = "; ".join(status.unmatched_populations)
@@ -82,6 +90,7 @@ def submit_run(
     cluster: ClusterDirectory,
     protein_site: Annotated[str, typer.Option(help="Name of the protein site.")],
     rna_site: Annotated[str, typer.Option(help="Name of the RNA site.")],
+    name: Annotated[str | None, typer.Option(help="Lists show it, and commands take it instead of the id.")] = None,
     protein_dataset: _DatasetName = None,
     rna_dataset: _DatasetName = None,
     links_path: LinksPath = None,
@@ -100,6 +109,7 @@ def submit_run(
     plan = client.plan_run(
         protein_site,
         rna_site,
+        name=name,
         protein_dataset=protein_dataset,
         rna_dataset=rna_dataset,
         links=links_path,
@@ -217,15 +227,31 @@ def remove_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFl
     _print_status(client.remove_run(run_id), as_json)
 
 
-@app.command("list", epilog="Example: fedmatch run list --cluster DIR --count 20")
+@app.command("methods", epilog="Example: fedmatch run methods RUN_ID --cluster DIR")
+def print_methods(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
+    """Print a paragraph for a publication, with the release, the floors and the options of a succeeded run."""
+    (print_json if as_json else print)(Client(cluster).describe_methods(run_id))
+
+
+@app.command("list", epilog="Example: fedmatch run list --cluster DIR --site rna-1 --state failed --since 2027-01-01")
 def list_runs(
     cluster: ClusterDirectory,
     count: Annotated[int, typer.Option(min=1, max=MAX_LIST_COUNT, help="Number of runs.")] = 100,
+    name: Annotated[str | None, typer.Option(help="Only runs with this name. It may have * and ?.")] = None,
+    researcher: Annotated[str | None, typer.Option(help="Only this researcher's runs.")] = None,
+    site: Annotated[str | None, typer.Option(help="Only runs with this site.")] = None,
+    state: Annotated[RunState | None, typer.Option(help="Only runs in this state.")] = None,
+    since: Annotated[datetime | None, _create_date_option("Only runs submitted on or after this local date.")] = None,
+    until: Annotated[datetime | None, _create_date_option("Only runs submitted on or before this local date.")] = None,
     as_json: JsonFlag = False,
 ) -> None:
     """List the runs that the sites' policies let you see, newest first."""
+    until = until and until + timedelta(days=1)
     try:
-        statuses = Client(cluster).list_runs(count)
+        with print_warnings():
+            statuses = Client(cluster).list_runs(
+                count, name=name, researcher=researcher, site=site, state=state, since=since, until=until
+            )
     except IncompleteListError as error:
         _print_runs(() if as_json else error.statuses)
         raise
@@ -233,9 +259,33 @@ def list_runs(
 
 
 def _print_runs(statuses: Sequence[RunStatus]) -> None:
+    name_width = max((len(status.name) + 2 for status in statuses if status.name), default=0)
     for status in statuses:
+        filters = "".join(f"  where {text}" for text in status.filters)
+        warning = INCONCLUSIVE_SUFFIX * bool(status.warning) + _UNMATCHED_SUFFIX * status.has_unmatched_selection
         print(
-            f"{status.run_id}  {datetime.fromtimestamp(status.submitted_at):%Y-%m-%d %H:%M}  {status.state:<9}  "
-            f"{status.rounds:2} rounds  {status.run_seconds:8.1f} s  {_describe_datasets(status)}  "
-            f"seed {status.seed}  {status.researcher}{INCONCLUSIVE_SUFFIX if status.warning else ''}"
+            f"{status.run_id}  {status.name or '':<{name_width}}"
+            f"{datetime.fromtimestamp(status.submitted_at):%Y-%m-%d %H:%M}  "
+            f"{status.state:<9}  {status.rounds:2} rounds  {status.run_seconds:8.1f} s  {_describe_datasets(status)}  "
+            f"seed {status.seed}  {status.researcher}{filters}{warning}"
         )
+
+
+def list_datasets(cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
+    """List the datasets that you may use, with their floors and the columns that their policies release."""
+    datasets = (client := Client(cluster)).list_datasets()
+    if as_json:
+        print_json(datasets)
+        return
+    for name, info in datasets.items():
+        print(f"{name}  {info.side}  about {info.cell_count:,} cells  {len(info.linkable_features)} linkable features")
+        columns = ("any; ask the steward for their names" if item == "*" else item for item in info.released_labels)
+        fields = {
+            "  lineages": ", ".join(info.lineages),
+            "  floors": info.floors and "{} cells and {} donor(s) in each meta-cell".format(*info.floors),
+            "  releasable columns": info.floors and (escape_text(", ".join(columns)) or "none"),
+        }
+        print_fields(fields)
+    if not datasets:
+        sites = sorted({site.name for overview in client.get_overviews() for site in overview.sites})
+        print(f"No site publishes a dataset to you. Ask the stewards to list you in their policies: {', '.join(sites)}")

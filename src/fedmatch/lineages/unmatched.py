@@ -6,6 +6,8 @@ from typing import NamedTuple
 from fedmatch.lineages.overlap import read_overlap
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, RoundReport, Side, Spec
 
+_MAX_UNMATCHED_SHARE = 0.1
+
 
 class UnmatchedShares(NamedTuple):
     """Of the meta-cells that a site's filter selects, or of all without a filter. Those of every lineage count."""
@@ -27,6 +29,12 @@ def read_unmatched_shares(reports: Sequence[RoundReport]) -> dict[Side, Unmatche
             unit = (1 - left_out) / counts[0]  # The counts omit what the run has left out.
             shares[side] = UnmatchedShares(unit * counts[1], unit * counts[2], left_out)
     return shares
+
+
+def has_unmatched_selection(spec: Spec, reports: Sequence[RoundReport]) -> bool:
+    """Return whether over a tenth of the meta-cells that a filter selects have no counterpart or no common lineage."""
+    shares = read_unmatched_shares(reports)
+    return any(sum(shares[side]) > _MAX_UNMATCHED_SHARE for side in shares if spec.get_filter(side))
 
 
 def describe_unmatched_populations(spec: Spec, reports: Sequence[RoundReport]) -> tuple[str, ...]:

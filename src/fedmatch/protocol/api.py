@@ -28,7 +28,7 @@ REVOCATIONS_PARAMETER = "revocations"
 OTHER_REVOCATIONS_STATUS_CODE = 412
 """The HTTP status if the server has revocations with another digest. That digest and its lists are the body."""
 
-RunState = Literal["queued", "running", "paused"] | TerminalState
+RunState = Literal["queued", "running", "paused", TerminalState]
 
 
 def describe_unfinished_removal(run_id: str) -> str:
@@ -141,6 +141,11 @@ class RunStatus(msgspec.Struct, frozen=True):
     common_lineages: tuple[str, ...] | None = None
     unmatched_lineages: tuple[str, ...] = ()
     unmatched_populations: tuple[str, ...] = ()
+    name: str | None = None
+    filters: tuple[str, ...] = ()
+    """Such as "rna cell_type=B,T" or "protein region zone=margin"."""
+    has_unmatched_selection: bool = False
+    """Whether over a tenth of the meta-cells that a filter selects stay unmatched."""
 
     def __post_init__(self) -> None:
         if self.reason:  # It may quote another researcher's request.

@@ -405,6 +405,10 @@ class DatasetInfo(msgspec.Struct, frozen=True):
     marker_genes: dict[str, tuple[str, ...]] = {}
     """The genes that the site's panel file gives its markers."""
     lineages: tuple[str, ...] = ()
+    released_labels: tuple[str, ...] = ()
+    """In a catalog, the policy's list of that name. It may have the wildcard, or columns that the dataset lacks."""
+    floors: tuple[int, int] | None = None
+    """In a catalog, the fewest cells and donors of a shared meta-cell. Release 0.4.0 sends none."""
 
 
 class Catalog(Message, frozen=True):

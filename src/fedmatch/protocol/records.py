@@ -25,6 +25,9 @@ RUN_ID_PATTERN = rf"\A[0-9a-f]{{{RUN_ID_LENGTH}}}\Z"
 RunId = Annotated[str, msgspec.Meta(pattern=RUN_ID_PATTERN)]
 Digest = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 Name = Annotated[str, msgspec.Meta(pattern=r"\A[a-z0-9][a-z0-9-]{0,62}\Z")]
+RUN_NAME_PATTERN = r"\A(?![0-9a-f]{8,}\Z)[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z"
+"""It excludes whatever could be a run id or its prefix."""
+RunName = Annotated[str, msgspec.Meta(pattern=RUN_NAME_PATTERN)]
 TerminalState = Literal["succeeded", "failed", "refused", "cancelled"]
 
 
@@ -49,6 +52,8 @@ class RunRequest(msgspec.Struct, frozen=True, tag="run"):
     spec: Spec
     dataset_names: tuple[Name, Name] | None = None
     """For display only: the names under which the researcher selected the datasets. Release 0.1.0 stored none."""
+    name: RunName | msgspec.UnsetType = msgspec.UNSET
+    """The researcher's name for the run. Other runs may have the same."""
 
     def __post_init__(self) -> None:
         if self.protein_site == self.rna_site:

@@ -7,6 +7,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedmatch.protocol.text import escape_text
+
 ALGORITHM_VERSION = 5
 """Identifies the method and the solver. Any released change to a computed byte needs a new value."""
 
@@ -66,6 +68,11 @@ class Spec(msgspec.Struct, frozen=True):
     def get_dataset(self, side: Side) -> str:
         """Return the digest of the dataset of `side`."""
         return self.protein_dataset if side == "protein" else self.rna_dataset
+
+    def describe_filters(self) -> tuple[str, ...]:
+        """The values may be another researcher's text."""
+        filters = ((side, item) for side in SIDES if (item := self.get_filter(side)))
+        return tuple(escape_text(f"{side} {'region ' * item.is_region}{item}") for side, item in filters)
 
     def get_filter(self, side: Side) -> CellFilter | None:
         return self.protein_where if side == "protein" else self.rna_where

@@ -5,12 +5,11 @@ import msgspec
 from fedmatch.client import Client
 from fedmatch.errors import UnavailableError
 from fedmatch.lineages.overlap import Overlap, read_overlap
-from fedmatch.lineages.unmatched import describe_unmatched_populations, read_unmatched_shares
+from fedmatch.lineages.unmatched import describe_unmatched_populations, has_unmatched_selection
 from fedmatch.protocol.api import RunState, RunStatus
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES, RoundReport, Side, Spec
 
-_MAX_UNMATCHED_SHARE = 0.1
 _MAX_METRIC_ERROR = 5e-5
 """The metrics of a `RoundReport` are rounded to four decimals."""
 
@@ -110,6 +109,7 @@ class RunSummary(msgspec.Struct, frozen=True):
     unmatched_populations: tuple[str, ...]
     has_unmatched_selection: bool
     """Whether some selected meta-cells have no counterpart: over a tenth, with those that lack a common lineage."""
+    name: str | None
 
 
 def fetch_summary(client: Client, run_id: str) -> RunSummary:
@@ -137,6 +137,7 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None, removed_si
     overlap = read_overlap(reports[0].metrics) if reports else None
     return RunSummary(
         run_id=record.run_id,
+        name=request.name or None,
         state=state_source.state if state_source else None,
         rounds=len(reports),
         version=record.commits[-1].version if reports else None,
@@ -165,7 +166,7 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None, removed_si
         lineages=_list_lineages(overlap) if overlap else [],
         common_lineages=overlap.common_lineages if overlap and overlap.is_declared else None,
         unmatched_populations=describe_unmatched_populations(request.spec, reports),
-        has_unmatched_selection=_has_unmatched_selection(request.spec, reports),
+        has_unmatched_selection=has_unmatched_selection(request.spec, reports),
         unmatched_lineages=tuple(overlap.describe_exclusions(request.spec)) if overlap else (),
     )
 
@@ -219,11 +220,6 @@ def _list_populations(spec: Spec, final_report: RoundReport | None, side: Side) 
 
 def _get_excluded_shares(overlap: Overlap | None, side: Side) -> dict[str, float]:
     return overlap.sites[side].unshared if overlap and overlap.is_declared else {}
-
-
-def _has_unmatched_selection(spec: Spec, reports: list[RoundReport]) -> bool:
-    shares = read_unmatched_shares(reports)
-    return any(sum(shares[side]) > _MAX_UNMATCHED_SHARE for side in shares if spec.get_filter(side))
 
 
 def _list_coverage(report: RoundReport, overlap: Overlap | None) -> list[MetacellCoverage]:

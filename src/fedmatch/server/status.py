@@ -4,7 +4,7 @@ import time
 from typing import NamedTuple
 
 from fedmatch.lineages.overlap import read_overlap
-from fedmatch.lineages.unmatched import describe_unmatched_populations
+from fedmatch.lineages.unmatched import describe_unmatched_populations, has_unmatched_selection
 from fedmatch.protocol.api import RunState, RunStatus
 from fedmatch.protocol.records import OutcomeStage, RunRecord
 from fedmatch.server.scheduler import Scheduler
@@ -27,6 +27,7 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
     else:
         owner, run_seconds = scheduler.sites.select_owner(record), max(time.time() - record.submitted_at, 0.0)
         state, reason, waiting_for = _get_unsettled_state(record, scheduler, owner)
+    reports = [commit.report for commit in commits]
     overlap = read_overlap(commits[0].report.metrics) if commits else None
     return RunStatus(
         run_id=record.run_id,
@@ -49,7 +50,10 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
         rna_dataset=request.get_dataset_name("rna"),
         common_lineages=overlap.common_lineages if overlap and overlap.is_declared else None,
         unmatched_lineages=tuple(overlap.describe_exclusions(request.spec)) if overlap else (),
-        unmatched_populations=describe_unmatched_populations(request.spec, [item.report for item in record.commits]),
+        unmatched_populations=describe_unmatched_populations(request.spec, reports),
+        name=request.name or None,
+        filters=request.spec.describe_filters(),
+        has_unmatched_selection=has_unmatched_selection(request.spec, reports),
     )
 
 

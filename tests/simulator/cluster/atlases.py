@@ -13,8 +13,9 @@ import msgspec
 import numpy as np
 
 from fedmatch.arrays import encode_arrays
-from fedmatch.atlas import client as atlas_client
+from fedmatch.atlas import plan
 from fedmatch.atlas.alignment.schema import CLUSTER_COUNT, SHIFT_COUNT
+from fedmatch.client import Client
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import UnavailableError
 from fedmatch.numerics.embedding import DIMENSION_COUNT
@@ -113,8 +114,8 @@ def patch_atlas_environment():
         releases: {"validate_content": lambda *_: None},
         shard: {"_align": _align_summaries},
         api: {"get_request_identity": Network.get_request_identity},
-        atlas_client.AtlasClient: {"_list_visible_datasets": _list_datasets},
-        atlas_client.plan: {"resolve_links": lambda *_, **__: SimpleNamespace(links=())},
+        Client: {"list_datasets": _list_datasets},
+        plan: {"resolve_links": lambda *_, **__: SimpleNamespace(links=())},
     }
     with ExitStack() as stack:
         for target, attributes in replacements.items():

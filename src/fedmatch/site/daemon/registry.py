@@ -115,11 +115,19 @@ class DatasetRegistry:
             policy = Policy()
         published = [item for item in self._registrations if policy.is_published(item.info.name)]
         infos, withdrawn_digests = [], list_unpublished_digests(self._layout)
-        for info in (item.info for item in published if item.info.digest not in withdrawn_digests):
-            features = policy.get_rules(info.name).select_linkable_features(info.side, info.linkable_features)
-            marker_genes = {marker: genes for marker, genes in info.marker_genes.items() if marker in features}
-            cell_count = _round_cell_count(info.cell_count)
-            infos.append(replace(info, cell_count=cell_count, linkable_features=features, marker_genes=marker_genes))
+        for item in (item for item in published if item.info.digest not in withdrawn_digests):
+            info, rules = item.info, policy.get_rules(item.info.name)
+            features = rules.select_linkable_features(info.side, info.linkable_features)
+            infos.append(
+                replace(
+                    info,
+                    cell_count=_round_cell_count(info.cell_count),
+                    linkable_features=features,
+                    marker_genes={marker: genes for marker, genes in info.marker_genes.items() if marker in features},
+                    released_labels=rules.released_labels,
+                    floors=(item.options.min_metacell_size, item.options.min_metacell_donors),
+                )
+            )
         retired_digests = {
             item.info.name: tuple(version.info.digest for version in item.predecessors)
             for item in published

@@ -3,6 +3,7 @@
 It also has an entry for each removal and withdrawal.
 """
 
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime
 from typing import Any, Literal
@@ -11,9 +12,11 @@ import msgspec
 
 from fedmatch.errors import NotFoundError
 from fedmatch.protocol.prefixes import expand_run_id
+from fedmatch.protocol.records import RUN_NAME_PATTERN
 from fedmatch.site.state.log_segments import TIME_FORMAT
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import list_site_run_ids
+from fedmatch.site.storage.results import expand_site_run_id
 from fedmatch.site.storage.segments import create_audit_store, encode_line, read_audit_segments
 
 _ERASURE_KINDS = ("run-removal", "dataset-removal", "withdrawal")
@@ -84,6 +87,8 @@ def read_audit_entries(layout: SiteLayout) -> Iterator[AuditEntry]:
 
 def expand_audited_run_id(layout: SiteLayout, prefix: str) -> str:
     """Return the run that `prefix` names. The audit log outlives a removed run, and even a lost record."""
+    if re.match(RUN_NAME_PATTERN, prefix):
+        return expand_site_run_id(layout, prefix)
     run_ids = {*list_site_run_ids(layout)}
     if not any(run_id.startswith(prefix) for run_id in run_ids):
         run_ids = {entry.run_id for entry in read_audit_entries(layout) if entry.run_id}

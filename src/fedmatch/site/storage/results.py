@@ -14,13 +14,16 @@ from fedmatch.site.migration.blocks import describe_block
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.datasets import open_dataset, read_withdrawn_rows
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
-from fedmatch.site.storage.records import list_site_run_ids, read_site_record
+from fedmatch.site.storage.records import list_site_records, list_site_run_ids, read_site_record
 from fedmatch.site.storage.replays import create_loss_error, find_replay_obstacle
 from fedmatch.site.storage.runs import RunStorage
 
 
 def expand_site_run_id(layout: SiteLayout, prefix: str) -> str:
-    return expand_run_id(prefix, lambda: list_site_run_ids(layout))
+    def list_named_run_ids() -> list[str]:
+        return [record.run_id for record in list_site_records(layout) if record.request.name == prefix]
+
+    return expand_run_id(prefix, lambda: list_site_run_ids(layout), list_named_run_ids)
 
 
 def read_record(layout: SiteLayout, run_id: str) -> RunRecord:
