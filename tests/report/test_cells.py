@@ -6,6 +6,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from PIL import Image, ImageColor
+from scipy.spatial.distance import pdist
 
 from fedmatch.errors import InputError
 from fedmatch.report.cells import MAX_POPULATION_COUNT, Population, summarize_cells
@@ -93,3 +94,15 @@ def test_label_keeps_its_color_if_frequencies_or_other_labels_change():
         for labels in (["T", "T", "B"], ["NK"] * 3 + ["B", "B", "T"])
     )
     assert first == {name: second[name] for name in ("T", "B")}
+
+
+@pytest.mark.parametrize(("label_count", "min_distance"), [(10, 80), (20, 55), (28, 40)])
+def test_label_colors_differ_from_each_other_and_from_unmatched_cells(label_count, min_distance):
+    labels = [f"type {index}" for index in range(label_count)]
+    coordinates = np.column_stack([range(label_count + 1)] * 2).astype(float)
+    cells = create_cells(
+        ["pivot"] * label_count + ["unmatched"], [1] * label_count + [np.nan], [*labels, None], None, coordinates
+    )
+    by_label, by_score = (dict(panel.legend) for panel in draw_maps(cells).tissue)
+    assert by_score["unmatched"] == by_label["no label"]
+    assert pdist([ImageColor.getrgb(color) for color in by_label.values()]).min() > min_distance

@@ -6,13 +6,15 @@ import signal
 import subprocess
 import sys
 from collections import Counter
+from datetime import datetime
+from importlib.metadata import version
 
 import anndata
 import pandas as pd
 import pytest
 from playwright.sync_api import expect
 
-from fedmatch import Client
+from fedmatch import Client, annotate
 from fedmatch.cli.report import write_report
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
@@ -21,8 +23,9 @@ from fedmatch.site.export import export_result, load_result
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels, get_links
+from tests.atlas.consortium import change_policy
 from tests.report.samples import read_rows
-from tests.system.commands import run_command, run_json_command
+from tests.system.commands import run_command, run_json_command, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -286,3 +289,52 @@ def test_dashboard_names_the_absent_site_resumes_cancels_and_outlasts_the_server
     cluster.start_processes()
     expect(row.locator(".badge")).to_have_text("cancelled")
     expect(page.locator("#connection")).to_be_hidden()
+
+
+def test_name_selects_a_run_in_commands_lists_and_exports(cluster, client, run, tmp_path):
+    options, directory = ("--cluster", cluster.directory), get_node_directory(cluster.directory, "rna-1")
+    sites = "--protein-site", "protein-1", "--rna-site", "rna-1"
+    where = "--rna-where", "label=B naive,CD4 naive"
+    run_id = run_json_command("run", "submit", *sites, *where, "--name", "cd4", "--seed", 7, *options)["run_id"]
+    assert "filters: rna label=B naive,CD4 naive" in run_command("run", "wait", "cd4", *options).stdout
+    today = f"{datetime.fromtimestamp(client.get_status('cd4').submitted_at):%Y-%m-%d}"
+    filters = "--name", "cd*", "--site", "rna-1", "--state", "succeeded", "--since", today, "--until", today
+    (line,) = run_command("run", "list", *filters, *options).stdout.splitlines()
+    assert line.startswith(f"{run_id}  cd4  ") and "where rna label=B naive,CD4 naive" in line
+    run_command("site", "export", "cd4", "--directory", directory, "--output", path := tmp_path / "cells.h5ad")
+    annotate(data := anndata.AnnData(obs=anndata.read_h5ad(path).obs[[]]), directory, "cd4")
+    assert data.uns["match"]["run_id"] == run_id
+
+    paragraph = run_command("run", "methods", "cd4", *options).stdout
+    for text in (
+        f"fedmatch {version('fedmatch')} ",
+        "rna-1/synthetic pooled at least 10 cells, from at least 3 donors",
+        "the seed was 7",
+        "filtered by rna label=B naive,CD4 naive",
+        client.get_status("cd4").version,
+    ):
+        assert text in paragraph
+
+    second_id = client.submit_run("protein-1", "rna-1", name="cd4").run_id
+    with pytest.raises(InputError, match=", ".join(sorted((run_id, second_id)))):
+        client.remove_run("cd4")
+    client.remove_run(client.wait_for_run(second_id).run_id)
+    client.remove_run("cd4")
+    with pytest.raises(InputError, match="is not a run id or a listed run's name"):
+        client.get_status("cd4")
+    with pytest.raises(InputError, match="not 8 or more hexadecimal digits"):
+        client.plan_run("protein-1", "rna-1", name=run.run_id[:8])
+
+
+def test_datasets_lists_the_floors_and_the_releasable_columns(cluster, client):
+    with change_policy(cluster, "rna-1", released_labels=("label", "zone")):
+        wait_until(lambda: client.list_datasets()["rna-1/synthetic"].released_labels == ("label", "zone"))
+        protein, rna = run_command("datasets", "--cluster", cluster.directory).stdout.split("rna-1/synthetic  rna")
+    assert "releasable columns: any" in protein and "releasable columns: label, zone" in rna
+    assert "floors: 10 cells and 3 donor(s)" in rna
+
+
+def test_report_of_simulated_cells_has_no_warning(cluster, run, tmp_path):
+    directory, path = get_node_directory(cluster.directory, "protein-1"), tmp_path / "report.html"
+    run_command("run", "report", run.run_id, "--site-directory", directory, "--output", path)
+    assert 'id="tissue"' in path.read_text() and "Cells overlap" not in path.read_text()

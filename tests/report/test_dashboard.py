@@ -3,6 +3,7 @@
 import asyncio
 import http.client
 import json
+import os
 import secrets
 import threading
 from contextlib import closing
@@ -339,3 +340,47 @@ def test_error_of_an_unconfirmed_submission_is_replaced_after_recovery(page, url
         client.error = None
     expect(page.locator("#message")).to_contain_text(f"Available again: {recovered_name}.")
     assert "is not confirmed" not in page.locator("#message").inner_text()
+
+
+def test_row_names_the_run_its_filter_and_what_stays_unmatched(page, url, client):
+    fields = {"filters": (f"rna type={MARKUP}",), "unmatched_populations": ("87.0% of the selected rna meta-cells",)}
+    client.runs = [
+        create_status("succeeded", 0, name="t-cells", has_unmatched_selection=True, **fields),
+        create_status("succeeded", 1, **fields),
+    ]
+    page.goto(url)
+    warned, other = page.locator("#runs tr").first, page.locator("#runs tr").last
+    for text in ("t-cells", f"where rna type={MARKUP}", "partly unmatched", "Unmatched: 87.0% of the selected"):
+        expect(warned).to_contain_text(text)
+    expect(warned.locator(".badge")).to_have_attribute("data-state", "inconclusive")
+    expect(other.locator(".badge")).to_have_attribute("data-state", "succeeded")
+
+
+def test_researcher_whom_no_policy_lists_is_told_so(page, url, client):
+    client.overviews = [Overview("server-1", (SiteInfo("rna-1", True, (), is_researcher_listed=False),), ())]
+    page.goto(url)
+    expect(page.locator("#unlisted")).to_contain_text("No site's policy lists researcher")
+    expect(page.locator("#sites")).to_contain_text("Its policy does not list you")
+    client.overviews = [Overview("server-1", (create_site("rna-1"),), ())]
+    expect(page.locator("#unlisted")).to_be_hidden()
+
+
+def test_requested_cancellation_can_be_repeated(page, url, client):
+    client.runs = [create_status("paused", is_cancel_requested=True)]
+    page.goto(url)
+    page.once("dialog", lambda dialog: dialog.accept())
+    page.get_by_role("button", name="Repeat cancellation").click()
+    expect(page.locator("#message")).to_contain_text("has ended as cancelled")
+    assert client.cancelled_ids == [RUN_ID]
+
+
+def test_links_file_that_was_edited_has_to_be_chosen_again(page, url, client, tmp_path):
+    plans = submit_without_confirmation(page, url, client)
+    (path := tmp_path / "links.csv").write_text("protein,gene\nCD4,CD4\n")
+    os.utime(path, (0, 1e9))
+    page.set_input_files("[name=links]", path)
+    assert page.evaluate("document.querySelector('[name=links]').files[0].text()")
+    path.write_text("protein,gene\nCD8,CD8A\n")
+    page.get_by_role("button", name="Submit").click()
+    expect(page.locator("#message")).to_contain_text("links.csv has changed or moved. Choose the file again.")
+    assert len(plans) == 1

@@ -94,12 +94,12 @@ def test_sites_report_has_the_numbers_and_warnings_of_its_export(cluster, runs, 
     assert row[-1] == f"{len(export.uns['match']['pair_metacells']) / metacell_count:.1%}"
 
     matched_populations = set(export.obs["match_population"][is_matched])
-    table = page.locator("#support details").nth(SIDES.index(side))
+    table = page.locator("#support > details").nth(SIDES.index(side))
     results = {int(row[0]): row[4] == "matched" for row in read_rows(table)}
     assert results == {population: population in matched_populations for population in results}
     assert results == {row["population"]: row["is_matched"] for row in summary["populations"] if row["side"] == side}
     unmatched_count = len(results.keys() - matched_populations)
-    assert table.locator("summary").inner_text().startswith(f"{side}: {unmatched_count} of {len(results)} ")
+    assert table.locator("summary").first.inner_text().startswith(f"{side}: {unmatched_count} of {len(results)} ")
 
     verdict = page.locator("#verdict")
     for key in ("filter_warning", "unmatched_lineages", "unmatched_populations"):

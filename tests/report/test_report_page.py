@@ -203,3 +203,16 @@ def test_filtered_run_without_a_recorded_selection_claims_no_match(open_report):
     assert "at least 1 of 2 populations unmatched" in support.inner_text()
     assert "cover only the meta-cells that a site shares" in support.inner_text()
     assert [row[4] for row in read_rows(support)] == ["unmatched", "matched if selected"]
+
+
+def test_phone_shows_only_the_unmatched_population_and_readable_charts(open_report, page):
+    values = {"shares": (1 / 64,) * 64, "partners": range(64), "support": (0.9,) * 64, "matched": (0, *[1] * 63)}
+    metrics = {f"rna_population_{name}": tuple(value) for name, value in values.items()}
+    reports = create_reports()
+    reports[-1] = replace(reports[-1], metrics=reports[-1].metrics | metrics)
+    page.set_viewport_size({"width": 390, "height": 800})
+    open_report(render_report(summarize_run(create_record("succeeded", reports))))
+    rows = page.locator("#support tbody tr")
+    assert (rows.count(), rows.locator("visible=true").count()) == (64, 1)
+    scales = page.locator("figure img").evaluate_all("images => images.map(image => image.width / image.naturalWidth)")
+    assert len(scales) == 3 and min(scales) > 0.8

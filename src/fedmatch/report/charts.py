@@ -13,6 +13,8 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, StrMethodFormatter
 
+_SIZE_INCHES = 4.2, 2.5
+"""A phone shows a chart at about this size, so its text keeps its own."""
 _STYLE: dict = {
     "axes.axisbelow": True,
     "axes.edgecolor": "#9aa3af",
@@ -35,9 +37,9 @@ _STYLE_LOCK = threading.Lock()
 """matplotlib's style is global, and the dashboard renders reports in several threads."""
 
 
-def _render_chart(x_label: str, y_label: str, draw: Callable[[Axes], object], width_inches: float = 5.2) -> bytes:
+def _render_chart(x_label: str, y_label: str, draw: Callable[[Axes], object]) -> bytes:
     with _STYLE_LOCK, matplotlib.rc_context(_STYLE):
-        figure, buffer = Figure((width_inches, 2.6), layout="constrained"), io.BytesIO()
+        figure, buffer = Figure(_SIZE_INCHES, layout="constrained"), io.BytesIO()
         axes = figure.add_subplot(xlabel=x_label, ylabel=y_label)
         draw(axes)
         axes.xaxis.set_major_locator(MaxNLocator(integer=True, min_n_ticks=1))
@@ -54,7 +56,7 @@ def draw_rounds(y_label: str, series: Mapping[str, Sequence[float | None]]) -> b
         axes.update_datalim([(0, 0), (1, 1)])
         axes.autoscale_view()
         axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,.10g}"))
-        axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=3, borderaxespad=0.2, columnspacing=1.2)
+        axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=2, borderaxespad=0.2, columnspacing=1.2)
 
     return _render_chart("Round", y_label, draw)
 
@@ -64,4 +66,4 @@ def draw_canonical_correlations(correlations: Sequence[float]) -> bytes:
         axes.bar(range(1, len(correlations) + 1), correlations, width=0.7)
         axes.set(xlim=(0.3, len(correlations) + 0.7), ylim=(0, 1.03))
 
-    return _render_chart("Component", "Canonical correlation", draw, width_inches=10.6)
+    return _render_chart("Component", "Canonical correlation", draw)

@@ -56,6 +56,7 @@ class _Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     seed: str
     sample_size: str
     """Numbers arrive as they were typed, because JavaScript's cannot hold every seed."""
+    name: str = ""
     links_file: bytes | None = None
     links_file_name: str = "the links file"
     accept_conflicting_links: bool = False
@@ -144,6 +145,7 @@ class _Dashboard:
         return self._client.plan_run(
             submission.protein_site,
             submission.rna_site,
+            name=submission.name.strip() or None,
             protein_dataset=submission.protein_dataset,
             rna_dataset=submission.rna_dataset,
             links=_parse_links(submission),

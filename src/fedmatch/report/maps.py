@@ -23,15 +23,16 @@ _MAP_PIXELS, _GRID_PIXELS = 800, 1400
 _MAX_DOT_RADIUS = 4
 _THUMBNAIL_PIXEL_RANGE = (60, 240)
 _SCORE_STEP_COUNT = 10
-_BACKGROUND_COLOR, _MISSING_COLOR, _OTHER_COLOR, _UNMATCHED_COLOR = "#ffffff", "#d5d9df", "#555c66", "#d62728"
+_BACKGROUND_COLOR, _MISSING_COLOR, _OTHER_COLOR = "#ffffff", "#d5d9df", "#555c66"
 _DENSITY_COLORS = ("#aec4e0", "#79a2d2", "#4279b9", "#1b5399", "#0a2f63")
 _STATUS_COLORS = {"pivot": "#1f5fa8", "propagated": "#8dbbe8", "unmatched": "#e08a1e"}
-_LABEL_COLORS = [
-    to_hex(colormaps[name](index))
-    for name, indices in (("tab20", range(0, 20, 2)), ("tab20", range(1, 20, 2)), ("tab20b", range(0, 20, 2)))
-    for index in indices
-    if name != "tab20" or index not in (14, 15)  # These are grey, like the cells without a label.
-]
+_LABEL_COLORS = (
+    *("#1f6fd0", "#f58a1f", "#2fa43c", "#d7263d", "#7b2fb5", "#22d3e0", "#7a4a1e", "#ff8fd0", "#f2e600", "#0b2a5b"),
+    *("#a6e05a", "#00695c", "#e015c8", "#b6a3ff", "#ffc9a0", "#6f7a00", "#7a0f3f", "#9be8c4", "#7fd0ff", "#b98a5a"),
+    *("#3a1fff", "#00e878", "#b5647f", "#173d12", "#5e9a94", "#ffff80", "#6a6aa8", "#ff6f61"),
+)
+"""None is grey, like the cells without a label or a match. The earlier ones differ most from each other."""
+_PALETTE_SIZES = 10, 20, len(_LABEL_COLORS)
 
 
 class Coloring(NamedTuple):
@@ -120,11 +121,11 @@ def _encode_png(pixels: Array, colors: list[str]) -> bytes:
 
 def _assign_colors(names: list[str]) -> list[str]:
     """Return distinct colours that do not depend on the order of `names`: the first free one from each hash."""
-    indices: dict[str, int] = {}
+    indices, size = dict[str, int](), next(size for size in _PALETTE_SIZES if size >= len(names))
     for name in sorted(names):
-        index = zlib.crc32(name.encode()) % len(_LABEL_COLORS)
+        index = zlib.crc32(name.encode()) % size
         while index in indices.values():
-            index = (index + 1) % len(_LABEL_COLORS)
+            index = (index + 1) % size
         indices[name] = index
     return [_LABEL_COLORS[indices[name]] for name in names]
 
@@ -149,7 +150,7 @@ def _color_by_score(scores: Array) -> Coloring:
     indices = np.clip(np.floor(scores * _SCORE_STEP_COUNT), 0, _SCORE_STEP_COUNT - 1)
     return Coloring(
         [*(f"{step / len(steps):.1f} to {(step + 1) / len(steps):.1f}" for step in steps), "unmatched"],
-        [*(to_hex(colormaps["viridis"](step / steps[-1])) for step in steps), _UNMATCHED_COLOR],
+        [*(to_hex(colormaps["viridis"](step / steps[-1])) for step in steps), _MISSING_COLOR],
         np.where(np.isnan(scores), _SCORE_STEP_COUNT, indices).astype(np.int8),
     )
 

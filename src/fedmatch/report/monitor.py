@@ -32,6 +32,7 @@ class Site(msgspec.Struct, frozen=True):
     datasets: list[Dataset]
     worker_counts: tuple[int, int] = (0, 0)
     """Its ready workers, and all that it expects."""
+    is_researcher_listed: bool = True
 
 
 class Server(msgspec.Struct, frozen=True):
@@ -129,10 +130,11 @@ def merge_overviews(server_names: Sequence[str], overviews: Sequence[Overview]) 
                     Dataset(info.name, info.side, info.cell_count, info.lineages) for info in site.datasets
                 ]
     worker_counts = {s.name: s.worker_counts for overview in overviews for s in overview.sites if s.is_connected}
+    listing_sites = {s.name for overview in overviews for s in overview.sites if s.is_researcher_listed}
     sites = []
     for name, site_datasets in datasets.items():
         count = connection_counts[name]
         state: Literal["online", "partial", "offline"]
         state = "online" if count == len(overviews) else "partial" if count else "offline"
-        sites.append(Site(name, state, site_datasets, worker_counts.get(name, (0, 0))))
+        sites.append(Site(name, state, site_datasets, worker_counts.get(name, (0, 0)), name in listing_sites))
     return Nodes(list(servers.values()), sites, list(shards.values()))

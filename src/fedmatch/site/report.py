@@ -76,9 +76,10 @@ def _read_annotations(
         return field_columns or [name for name in names if name == donor_column or is_acquisition_name(name)]
 
     def select_candidates(names: Iterable[str]) -> list[str]:
-        return [name for name in names if name not in views][:_MAX_CANDIDATE_COLUMN_COUNT]
+        candidates.extend(name for name in names if name not in views)
+        return candidates[:_MAX_CANDIDATE_COLUMN_COUNT]
 
-    columns, views, warning = {}, dict[str, pd.Series](), None
+    columns, views, candidates, warning = {}, dict[str, pd.Series](), list[str](), None
     try:
         if label_columns or field_columns or coordinates is not None:
             columns = read_columns(lambda names: [*label_columns, *select_fields(names)])
@@ -89,8 +90,11 @@ def _read_annotations(
             and len(collisions := find_collisions(coordinates, list(views.values()), sample))
         ):
             views |= (found := read_columns(select_candidates, partial(separates_collisions, collisions)))
-            if not found:
-                warning = "Cells overlap. If they are of several images, name their column with --field-column."
+            if not found and len(candidates) > _MAX_CANDIDATE_COLUMN_COUNT:  # Otherwise no column would help.
+                warning = (
+                    f"Cells overlap, and none of the first {_MAX_CANDIDATE_COLUMN_COUNT} columns separates them. If "
+                    "they are of several images, name their column with --field-column."
+                )
     except FedmatchError as error:
         if label_columns or field_columns:
             raise

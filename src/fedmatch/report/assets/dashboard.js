@@ -106,22 +106,25 @@ function describeRun(run) {
   const isUnfinished = UNFINISHED_STATES.includes(run.state);
   const isCancelling = isUnfinished && run.is_cancel_requested;
   const waitingFor = run.waiting_for.length > 0 && `waiting for ${run.waiting_for.join(" and ")}`;
+  const unmatched = run.has_unmatched_selection && `Unmatched: ${[...run.unmatched_lineages, ...run.unmatched_populations].join("; ")}`;
   const isOwn = run.researcher === document.body.dataset.researcher;
   return {
     id: run.run_id,
+    name: run.name ?? "",
+    filters: run.filters.map((text) => `where ${text}`).join("\n"),
     protein: [run.protein_site, run.protein_dataset].filter(Boolean).join("/"),
     rna: [run.rna_site, run.rna_dataset].filter(Boolean).join("/"),
     seed: `seed ${run.seed}`,
     state: run.state,
     progress: [isCancelling && "cancellation requested", waitingFor].filter(Boolean).join(", "),
-    warning: run.warning ? "inconclusive" : "",
-    reason: [run.reason, run.warning, run.notice].filter(Boolean).join("\n"),
+    warning: run.warning ? "inconclusive" : run.has_unmatched_selection ? "partly unmatched" : "",
+    reason: [run.reason, run.warning, unmatched, run.notice].filter(Boolean).join("\n"),
     rounds: run.rounds,
     duration: formatDuration(run.run_seconds),
     submission: timeFormat.format(run.submitted_at * 1000),
     researcher: run.researcher,
     resume: run.state === "paused" && !isCancelling ? "Resume" : "",
-    cancel: isUnfinished && isOwn && !isCancelling ? "Cancel" : "",
+    cancel: isUnfinished && isOwn ? (isCancelling ? "Repeat cancellation" : "Cancel") : "",
   };
 }
 
@@ -152,10 +155,10 @@ function renderNodes({ sites, shards }) {
     `${dataset.lineages.length ? ": " : ""}${dataset.lineages.join(", ")})`;
   renderTable(
     "sites",
-    sortNodes(sites).map(({ name, state, datasets, worker_counts: [readyCount, expectedCount] }) => ({
+    sortNodes(sites).map(({ name, state, datasets, is_researcher_listed, worker_counts: [readyCount, expectedCount] }) => ({
       id: name,
       state,
-      datasets: datasets.map(describeDataset).join(", "),
+      datasets: is_researcher_listed ? datasets.map(describeDataset).join(", ") : "Its policy does not list you",
       workers: expectedCount ? `${readyCount} of ${expectedCount}` : "",
     })),
   );
@@ -163,6 +166,9 @@ function renderNodes({ sites, shards }) {
   setText(getElement("site-count"), `${countStates(sites, "online", "partial")} of ${sites.length}`);
   setText(getElement("shard-count"), `${countStates(shards, "busy")} of ${shards.length}`);
   for (const side of ["protein", "rna"]) renderDatasetOptions(side, sites);
+  const isUnlisted = sites.length > 0 && !sites.some((site) => site.is_researcher_listed);
+  const advice = `No site's policy lists ${document.body.dataset.researcher}, so you see no dataset and no run of others. Ask the stewards to add you to "researchers".`;
+  showNotice("unlisted", "partial", isUnlisted ? advice : "");
 }
 
 function renderServers(servers) {
@@ -250,11 +256,14 @@ async function performAction(button, sites, action) {
 }
 
 async function encodeFile(file) {
-  return btoa(Array.from(new Uint8Array(await file.arrayBuffer()), (byte) => String.fromCharCode(byte)).join(""));
+  // A browser refuses to read a file that has changed since it was chosen.
+  const reportChange = () => Promise.reject(new Error(`${file.name} has changed or moved. Choose the file again.`));
+  const content = await file.arrayBuffer().catch(reportChange);
+  return btoa(Array.from(new Uint8Array(content), (byte) => String.fromCharCode(byte)).join(""));
 }
 
 async function submitRun() {
-  const { protein, rna, seed, sample_size, links: linksInput, accept_conflicting_links } = form.elements;
+  const { protein, rna, run_name, seed, sample_size, links: linksInput, accept_conflicting_links } = form.elements;
   const [protein_site, protein_dataset] = protein.value.split("/");
   const [rna_site, rna_dataset] = rna.value.split("/");
   const [file] = linksInput.files;
@@ -264,6 +273,7 @@ async function submitRun() {
     protein_dataset,
     rna_site,
     rna_dataset,
+    name: run_name.value,
     seed: seed.value,
     sample_size: sample_size.value,
     links_file_name: file?.name,
