@@ -1,7 +1,8 @@
 """Reads and writes a researcher's atlases at most of the three servers that hold them."""
 
-from collections.abc import Mapping, Sequence
-from functools import reduce
+import time
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial, reduce
 from itertools import chain
 from typing import Any, TypeVar
 
@@ -10,9 +11,12 @@ from fedmatch.protocol import atlas_api
 from fedmatch.protocol.atlas import AtlasRecord, get_researcher_key
 from fedmatch.protocol.messages import ComputePopulations, Message
 from fedmatch.replication.quorum import has_majority
+from fedmatch.transport.race import Race
 from fedmatch.transport.servers import ServerPool, combine_errors
 
 _READ_SECONDS, _WRITE_SECONDS = 12.0, 60.0
+_GRACE_SECONDS = 1.0
+"""The last server may reach more sites than the others, but may also hang."""
 _Reply = TypeVar("_Reply")
 
 
@@ -36,28 +40,41 @@ class AtlasServers:
         groups = self._pool.members.placement.get_quorum_groups(self._key)
         return all(has_majority(current, group) or replies.keys() >= set(group) for group in groups)
 
-    def _ask_quorum(self, request: Message, reply_type: type[_Reply], timeout_seconds: float) -> list[_Reply]:
-        """A server that has just failed to answer is asked only if the others do not suffice."""
+    def _ask_quorum(
+        self,
+        request: Message,
+        reply_type: type[_Reply],
+        timeout_seconds: float,
+        is_useful: Callable[[_Reply], bool] = lambda _: True,
+    ) -> list[_Reply]:
+        """Ask all holders. Once a quorum has answered and a reply `is_useful`, wait only briefly for the others."""
         pool = self._pool
         while True:
             placement, replies, errors = pool.members.placement, dict[str, _Reply](), list[FedmatchError]()
-            holders = placement.get_holders(self._key)
-            avoided = frozenset(filter(pool.is_avoided, holders))
-            for servers in (holders - avoided, avoided):
-                new_replies, new_errors = pool.broadcast_request(
-                    servers, request, reply_type, atlas_api.ATLAS_PATH, timeout_seconds
-                )
-                replies, errors = replies | new_replies, errors + new_errors
-                if pool.members.placement is placement and self._has_quorum(replies):
-                    return list(replies.values())
-            if pool.members.placement is placement:
-                names = ", ".join(sorted(holders - replies.keys()))
-                cause = UnavailableError(
-                    f"too many of the servers that hold your atlases have not answered: {names}"
-                    + "; the others have not heard from every site since their start"
-                    * has_majority(replies.keys(), holders)
-                )
-                raise combine_errors([cause, *map(_explain_missing_endpoint, errors)])
+            holders, end_time = placement.get_holders(self._key), None
+            race = Race[_Reply](is_concurrent=len(holders) > 1)
+            for server in sorted(holders):
+                arguments = server, request, reply_type, timeout_seconds, atlas_api.ATLAS_PATH
+                race.start_call(server, partial(pool.post_request, *arguments))
+            while ended := race.take_result(end_time):
+                server, result, _ = ended
+                if isinstance(result, FedmatchError):
+                    errors.append(_explain_missing_endpoint(result))
+                elif isinstance(result, Exception):
+                    raise result
+                else:
+                    replies[server] = result
+                if end_time is None and self._has_quorum(replies) and any(map(is_useful, replies.values())):
+                    end_time = time.monotonic() + _GRACE_SECONDS
+            if pool.members.placement is not placement:
+                continue
+            if self._has_quorum(replies):
+                return list(replies.values())
+            names = ", ".join(sorted(holders - replies.keys()))
+            cause = f"too many of the servers that hold your atlases have not answered: {names}"
+            if has_majority(replies.keys(), holders):
+                cause += "; the others have not heard from every site since their start"
+            raise combine_errors([UnavailableError(cause), *errors])
 
     def read_views(self, name: str | None = None) -> list[atlas_api.AtlasView]:
         """Return the atlas `name` if it exists, or all atlases, the removed ones included."""
@@ -73,7 +90,7 @@ class AtlasServers:
         ]
 
     def read_record(self, key: str) -> AtlasRecord:
-        replies = self._ask_quorum(atlas_api.GetAtlasRecord(key), list[AtlasRecord], _WRITE_SECONDS)
+        replies = self._ask_quorum(atlas_api.GetAtlasRecord(key), list[AtlasRecord], _WRITE_SECONDS, bool)
         if not (copies := list(chain(*replies))):
             raise UnavailableError(f"none of the servers that have answered holds atlas {key}; repeat the command")
         return reduce(AtlasRecord.merge, copies)
@@ -95,7 +112,7 @@ class AtlasServers:
 
     def write_records(self, records: Sequence[AtlasRecord]) -> None:
         """Return once most of the servers have stored `records`, and at least one site its part of the last."""
-        if not any(self._ask_quorum(atlas_api.StoreAtlas(tuple(records)), set[str], _WRITE_SECONDS)):
+        if not any(self._ask_quorum(atlas_api.StoreAtlas(tuple(records)), set[str], _WRITE_SECONDS, bool)):
             raise UnavailableError("no site of the atlas has stored it yet")
 
 

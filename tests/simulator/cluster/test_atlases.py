@@ -1,6 +1,7 @@
 """Atlases under the random schedule, and at its limits."""
 
 import asyncio
+import time
 from collections import Counter
 
 import pytest
@@ -44,6 +45,18 @@ def test_server_with_an_old_disk_does_not_hide_a_cancellation():
         await scenario.restart_nodes(*SITES)
         await asyncio.sleep(STEP_SECONDS)
         assert (await scenario.call_client("get_atlas_status", "immune")).state == "cancelled"
+
+    simulate_without_shards(execute_schedule, 3)
+
+
+def test_silent_server_delays_no_command_by_its_timeout():
+    async def execute_schedule(scenario):
+        scenario.consortium.processes["server-1"].suspend()
+        await asyncio.sleep(STEP_SECONDS)
+        await scenario.call_client("submit_atlas", "immune", "label")
+        start_time = time.monotonic()
+        assert (await scenario.call_client("cancel_atlas", "immune")).state == "cancelled"
+        assert time.monotonic() - start_time < STEP_SECONDS  # On the virtual clock.
 
     simulate_without_shards(execute_schedule, 3)
 
