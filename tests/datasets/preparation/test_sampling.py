@@ -18,6 +18,7 @@ from tests.datasets.preparation.fixtures import (
     prepare_file,
     write_matrix,
 )
+from tests.privacy.cohorts import COMMON_GENES, create_tumour_cells
 
 CELL_COUNT, SAMPLE_SIZE = 12_000, 2400
 OPTIONS = {"metacell_count": 120, "donor_column": "donor", "min_metacell_donors": 3, "value_scale": "counts"}
@@ -138,3 +139,19 @@ def test_interrupted_preparation_continues_from_its_checkpoints(tmp_path, monkey
     assert prepare_until(1).digest == prepare_file(path, **OPTIONS).digest
     assert ("Reading" in stages) == (damaged_name in ("fit", "sample"))
     assert stages.count("Assigning cells") == (15 if damaged_name == "run-1" else 6)
+
+
+def test_unsampled_tumour_cells_join_the_mixed_metacells_and_are_centred_like_them(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedmatch.datasets.preparation.denoising._MAX_SMOOTHED_CELLS", 2000)
+    monkeypatch.setattr("fedmatch.datasets.preparation.denoising._LANDMARK_COUNT", 64)
+    cells = create_tumour_cells(0, 8, COMMON_GENES[:98])
+    cells.write_h5ad(path := tmp_path / "tumours.h5ad")
+    dataset = prepare_file(path, "rna", mixes_lineages=True, **OPTIONS)
+    assert dataset.mixed_lineages == ("epithelial",)
+    is_tumour, is_sampled = cells.obs["is_tumour"].to_numpy()[dataset.cell_order], ~dataset.is_duplicate
+    metacells = np.repeat(np.arange(dataset.metacell_count), np.diff(dataset.metacell_offsets))
+    is_mixed = np.isin(metacells, np.flatnonzero(dataset.metacell_clusters == 0))
+    assert not is_mixed[~is_tumour].any()
+    assert is_mixed[is_tumour & ~is_sampled].mean() == pytest.approx(is_mixed[is_tumour & is_sampled].mean(), abs=0.1)
+    spreads = [dataset.cell_components[is_mixed & mask].std(axis=0).max() for mask in (is_sampled, ~is_sampled)]
+    assert spreads[1] < 1.2 * spreads[0]

@@ -16,6 +16,7 @@ from fedmatch.datasets.preparation.denoising import whiten_components
 from fedmatch.datasets.preparation.donors import subtract_offsets
 from fedmatch.datasets.preparation.model import Embedding
 from fedmatch.datasets.preparation.nearest import KeyIndex, measure_distances
+from fedmatch.datasets.preparation.partition import compute_centroids, partition_cells
 from fedmatch.datasets.preparation.sampling import EMPTY_HASH, Sampling
 from fedmatch.datasets.preparation.scan import hash_rows
 from fedmatch.datasets.preparation.stored_order import Column, Run, write_run
@@ -24,6 +25,7 @@ from fedmatch.datasets.sources.base import CellSource
 from fedmatch.numerics.residuals import encode_residuals
 
 _LISTING_COUNT = 2
+_CLUSTER_COUNT = 32
 _CELLS_PER_RUN = 2**17
 
 
@@ -40,37 +42,60 @@ class Targets(NamedTuple):
     """Returns the `cell_lineage_masks`, if the dataset has them."""
 
 
+class _Group:
+    """The meta-cells whose cells are centred within one mixed lineage, or else all the others."""
+
+    def __init__(self, targets: Targets, group: int) -> None:
+        _, donor_offsets, group_offsets, whitening, self._landmarks = targets.embedding
+        self._metacells = np.flatnonzero(targets.metacell_groups == group).astype(np.int32)
+        self.offsets = group_offsets[group] if group >= 0 else np.zeros_like(donor_offsets)
+        self._point_offsets = whiten_components(self.offsets, whitening).astype(np.float64)
+        self._keys = whiten_components(targets.centroids[self._metacells], whitening)
+        keys = targets.denoised_centroids[self._metacells] if self._landmarks else self._keys
+        self._index = KeyIndex(keys, isqrt(_LISTING_COUNT * len(keys)), _LISTING_COUNT)
+        clusters = partition_cells(self._keys, min(_CLUSTER_COUNT, len(keys)), 1, Workers())
+        self._cluster_keys = np.rint(compute_centroids(self._keys, clusters)).astype(np.int16)
+        self._cluster_index = KeyIndex(self._cluster_keys, 1, 1)
+
+    def estimate_distances(self, points: Array, donors: Array) -> Array:
+        points = subtract_offsets(points, self._point_offsets, donors)
+        nearest = self._cluster_index.find_keys(points, 1).ravel()
+        return measure_distances(points, np.arange(len(points)), self._cluster_keys, nearest)
+
+    def find_metacells(self, points: Array, donors: Array) -> tuple[Array, Array]:
+        """Return the meta-cell of each of the whitened `points`, and its squared distance."""
+        denoised = (points := subtract_offsets(points, self._point_offsets, donors)).copy()
+        if self._landmarks:
+            self._landmarks.shrink_points(denoised)
+        nearest = self._index.find_keys(denoised, 1).ravel()
+        return self._metacells[nearest], measure_distances(points, np.arange(len(points)), self._keys, nearest)
+
+
 class _MetacellSearch:
-    """A cell of a mixed lineage is stored without its donor's offset, so each lineage is tried with its own."""
+    """Compares a cell's nearest unmixed meta-cell with the nearest one of the mixed lineage that it resembles most."""
 
     def __init__(self, targets: Targets) -> None:
-        self._embedding = targets.embedding
-        self._keys = whiten_components(targets.centroids, targets.embedding.whitening)
-        self._groups, keys = [], targets.denoised_centroids if targets.embedding.landmarks else self._keys
-        for group in np.unique(targets.metacell_groups).tolist():
-            metacells = np.flatnonzero(targets.metacell_groups == group).astype(np.int32)
-            index = KeyIndex(keys[metacells], isqrt(_LISTING_COUNT * len(metacells)), _LISTING_COUNT)
-            self._groups.append((group, metacells, index))
+        self._whitening = targets.embedding.whitening
+        groups = {group: _Group(targets, group) for group in np.unique(targets.metacell_groups).tolist()}
+        self._unmixed, self._mixed = groups.pop(-1, None), list(groups.values())
 
-    def find_metacells(self, components: Array, donors: Array) -> tuple[Array, Array]:
-        """Return each cell's meta-cell, and its components as that meta-cell stores them."""
-        result, stored = np.empty(len(components), np.int32), np.empty_like(components)
-        min_distances = np.full(len(components), np.iinfo(np.int64).max)
-        for group, metacells, index in self._groups:
-            centered = (
-                components if group < 0 else subtract_offsets(components, self._embedding.group_offsets[group], donors)
-            )
-            points = whiten_components(centered, self._embedding.whitening)
-            denoised = points.copy()
-            if self._embedding.landmarks:
-                self._embedding.landmarks.shrink_points(denoised)
-            nearest = metacells[index.find_keys(denoised, 1)[:, 0]]
-            if len(self._groups) == 1:
-                return nearest, centered
-            distances = measure_distances(points, np.arange(len(points)), self._keys, nearest)
-            rows = np.flatnonzero(distances < min_distances)
-            result[rows], stored[rows], min_distances[rows] = nearest[rows], centered[rows], distances[rows]
-        return result, stored
+    def find_metacells(self, components: Array, donors: Array) -> Array:
+        """Return each cell's meta-cell. The `components` of a cell that joins a mixed lineage are centred in place."""
+        points = whiten_components(components, self._whitening)
+        if self._unmixed:
+            metacells, min_distances = self._unmixed.find_metacells(points, donors)
+        else:
+            metacells, min_distances = np.empty(len(points), np.int32), np.full(len(points), np.iinfo(np.int64).max)
+        choices = np.zeros(len(points), np.intp)
+        if len(self._mixed) > 1:
+            choices = np.argmin([group.estimate_distances(points, donors) for group in self._mixed], axis=0)
+        for index, group in enumerate(self._mixed):
+            rows = np.flatnonzero(choices == index)
+            nearest, distances = group.find_metacells(points.take(rows, axis=0), donors[rows])
+            rows = rows[is_nearer := distances < min_distances[rows]]
+            metacells[rows] = nearest[is_nearer]
+            components[rows] = subtract_offsets(components.take(rows, axis=0), group.offsets, donors[rows])
+        return metacells
 
 
 def _group_blocks(blocks: Iterator[tuple[int, Arrays]], cell_count: int) -> Iterator[tuple[int, list[Arrays]]]:
@@ -116,10 +141,11 @@ def assign_cells(
     def write_cells(item: tuple[int, tuple[int, list[Arrays]]]) -> Path:
         index, (stop_row, parts) = item
         arrays = {name: np.concatenate([part.pop(name) for part in parts]) for name in list(parts[0])}
-        corrected = subtract_offsets(arrays["cell_components"], embedding.donor_offsets, arrays["cell_donors"])
-        metacells, arrays["cell_components"] = search.find_metacells(corrected, arrays["cell_donors"])
+        components = arrays["cell_components"]
+        subtract_offsets(components, embedding.donor_offsets, arrays["cell_donors"], components)
+        metacells = search.find_metacells(components, arrays["cell_donors"])
         is_empty = arrays["cell_hashes"] == EMPTY_HASH
-        metacells[is_empty], arrays["cell_components"][is_empty], arrays["is_duplicate"] = len(centers), 0, ~is_empty
+        metacells[is_empty], components[is_empty], arrays["is_duplicate"] = len(centers), 0, ~is_empty
         order = np.argsort(metacells.astype(np.min_scalar_type(len(centers))), kind="stable")
         arrays = {name: array.take(order, axis=0) for name, array in arrays.items() if name in columns}
         offsets = compute_offsets(np.bincount(np.minimum(metacells, len(centers) - 1), minlength=len(centers)))

@@ -85,6 +85,8 @@ class KeyIndex:
     def find_keys(self, points: Array, count: int) -> Array:
         """Return the int32 indices of `count` keys near each of the int16 `points`, nearest first."""
         vectors, nearest = self._quantize(points), np.empty((len(points), count), np.int32)
+        if len(self._lists) == 1:
+            return _find_nearest(vectors, self._list_columns[0], count)
         centers = _find_nearest(vectors, self._center_columns, 1)[:, 0].astype(np.uint16)
         order, offsets = np.argsort(centers, kind="stable"), compute_offsets(np.bincount(centers))
         for center in np.flatnonzero(np.diff(offsets)).tolist():
