@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -116,11 +117,16 @@ def describe_pair(arguments: argparse.Namespace) -> dict[str, SyntheticSite]:
     return describe_sites([arguments.cells if side == arguments.side else arguments.partner_cells for side in SIDES])
 
 
+def prepare_directory(directory: Path, sites: dict[str, SyntheticSite]) -> None:
+    prepare_sites(LocalCluster(directory), sites, metacell_count=60_000)
+
+
 def create_cluster(arguments: argparse.Namespace) -> LocalCluster:
     sites, source_directory = describe_pair(arguments), arguments.directory / "prepared"
     if not (source_directory / MANIFEST_NAME).exists():
         LocalCluster.create(source_directory, list(sites), 1, 0, NodeConfig())
-    prepare_sites(LocalCluster(source_directory), sites, metacell_count=60_000)
+    with ProcessPoolExecutor(1) as executor:  # Its heap would count towards this process's limit.
+        executor.submit(prepare_directory, source_directory, sites).result()
     shutil.rmtree(arguments.directory / "cluster", ignore_errors=True)
     cluster = LocalCluster.create(arguments.directory / "cluster", list(sites), 1, 1, NodeConfig(worker_count=0))
     for name in sites:
