@@ -21,7 +21,7 @@ class ExportedRows:
         self._gaps = withdrawn_rows - np.arange(len(withdrawn_rows), dtype=np.int32)
         """For each withdrawn row, the exported row that follows it."""
         self.count = dataset.cell_count - len(withdrawn_rows)
-        self.blocks = list_ranges(self.count, BLOCK_ROW_COUNT)
+        self.blocks = list_ranges(self.count, BLOCK_ROW_COUNT) or [slice(0, 0)]
 
     @cached_property
     def cell_rows(self) -> Array:
@@ -57,7 +57,7 @@ class ExportedRows:
             yield slice(*bounds.tolist()), is_kept
 
     def read_names(self, block: slice) -> pa.Array:
-        parts = []
+        parts = [pa.array([], pa.string())]
         for rows, is_kept in self._iterate_input_rows(block):
             names = self._dataset.read_cell_names(rows)
             parts.append(names if is_kept.all() else names.filter(is_kept))
@@ -65,8 +65,8 @@ class ExportedRows:
 
     def read_coordinates(self, block: slice) -> Array:
         coordinates = open_array(self._dataset, "coordinates")
-        parts = self._iterate_input_rows(block)
-        return np.concatenate([coordinates[rows].compress(is_kept, axis=0) for rows, is_kept in parts])
+        parts = (coordinates[rows].compress(is_kept, axis=0) for rows, is_kept in self._iterate_input_rows(block))
+        return np.concatenate([np.zeros((0, 2), np.float32), *parts])
 
     def are_names_row_numbers(self) -> bool:
         """Return whether each name is its input row, counted from 0 or from 1."""

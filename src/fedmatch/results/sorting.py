@@ -20,7 +20,7 @@ class RowSorter:
         self._file, self._blocks, self._data_types = file, blocks, [np.dtype(np.int32), *data_types]
         self._item_offsets = np.cumsum([0, *(data_type.itemsize for data_type in self._data_types)]).tolist()
         self._row_counts, self._lock = [0] * len(blocks), threading.Lock()
-        self._buffers = [np.empty((2, blocks[0].stop if blocks else 0), data_type) for data_type in self._data_types]
+        self._buffers = [np.empty((2, blocks[0].stop), data_type) for data_type in self._data_types]
         """For a block before and after its sorting. New memory would cost more than the sorting."""
 
     def _get_offset(self, block: slice, array_index: int) -> int:
@@ -29,7 +29,7 @@ class RowSorter:
 
     def add_rows(self, rows: Array, arrays: Sequence[Array]) -> None:
         """Each row must be added once. It is thread-safe."""
-        block_indices = (rows // self._blocks[0].stop).astype(np.min_scalar_type(len(self._blocks)))
+        block_indices = (rows // max(self._blocks[0].stop, 1)).astype(np.min_scalar_type(len(self._blocks)))
         order = np.argsort(block_indices, kind="stable")
         bounds = np.searchsorted(block_indices[order], np.arange(len(self._blocks) + 1)).tolist()
         arrays = [array.take(order, axis=0) for array in (rows.astype(np.int32, copy=False), *arrays)]

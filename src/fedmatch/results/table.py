@@ -99,12 +99,11 @@ def sort_fields(
             records, *embedding = sorter.pop_block(block)
             values = {name: np.ascontiguousarray(records[str(number)]) for name, number in numbers.items()}
             yield Block(block, values, embedding[0] if embedding else None)
-            report_progress("Writing", block.stop / blocks[-1].stop)
+            report_progress("Writing", block.stop / max(blocks[-1].stop, 1))
 
     with tempfile.TemporaryFile(dir=directory) as file:  # It has no name, so a kill leaves nothing.
         sorter = RowSorter(file, blocks, [record_type, EMBEDDING_TYPE] if embed_cells else [record_type])
-        if blocks:
-            deque(fields.cells.map_chunks(add_chunk, partial(report_progress, "Computing")), maxlen=0)
+        deque(fields.cells.map_chunks(add_chunk, partial(report_progress, "Computing")), maxlen=0)
         yield generate_blocks()
 
 
@@ -168,7 +167,7 @@ def build_anndata(
 ) -> anndata.AnnData:
     """Return the exported `rows`, by default all. The object shares `cell_names`, which must be theirs."""
     if cell_names is None:
-        cell_names = pd.Index(np.concatenate([np.zeros(0, object), *iterate_cell_names(fields)]), dtype=object)
+        cell_names = pd.Index(np.concatenate(list(iterate_cell_names(fields))), dtype=object)
     table = load_fields(fields, list(fields.columns), rows)
     matrices: dict[str, Any] = {} if table.embedding is None else {f"X_{fields.prefix}": table.embedding}
     if fields.cells.rows.has_coordinates:

@@ -41,7 +41,8 @@ _BASE_BYTES, _CELL_BYTES = 800 * 10**6, 25
 
 class SiteReport(NamedTuple):
     run: RunSummary
-    cells: CellSummary
+    cells: CellSummary | None
+    """None if every donor has been withdrawn."""
     page: str
 
 
@@ -132,6 +133,8 @@ def create_site_report(
 ) -> SiteReport:
     """`fields` are those of `run` at the site in `directory`."""
     rows = fields.cells.rows
+    if not rows.count:
+        return SiteReport(run, None, render_report(run))
     check_memory(_BASE_BYTES + _CELL_BYTES * rows.count, f"the report of {rows.count:,} cells")
     report_progress = report_progress if len(rows.blocks) > 1 else lambda stage, fraction: None
     sample, coordinates = _sample_rows(rows.count), read_coordinates(fields) if rows.has_coordinates else None

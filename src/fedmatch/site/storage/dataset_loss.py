@@ -5,7 +5,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from fedmatch.datasets.verified import DamagedDatasetError
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.state import kinds
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
@@ -68,9 +68,12 @@ def was_erased(layout: SiteLayout, digest: str, directories: Sequence[Path]) -> 
 @contextmanager
 def explain_dataset_loss(layout: SiteLayout, digest: str, alternative: str = "submit a new run") -> Iterator[None]:
     """Name the dataset and the remedy in a `DamagedDatasetError`, or raise `InputError` if waiting cannot help."""
+    directories = get_dataset_directories(layout, digest)
     try:
         yield
     except DamagedDatasetError as error:
+        if directories != get_dataset_directories(layout, digest):
+            raise UnavailableError("a donor was withdrawn while the dataset was being read; repeat it") from error
         layout.check_disks_are_readable()
         if is_awaiting_redaction(layout, digest):
             raise
