@@ -63,10 +63,10 @@ class SiteHost:
     on_announcement: Callable[[str, messages.RecordsChanged], None]
     """Called with a run that gains what all its servers have to learn: a request, an addition or an outcome."""
     create_model: Callable[[PreparedDataset, RunRecord, Selection | None], RunModel]
-    on_record_change: Callable[[str], None] = lambda run_id: None
-    """Called when a run's record is new, or its outcome or its additions have changed."""
     selections: SelectionResolver | None = None
     """Needed only for runs with a filter."""
+    on_record_change: Callable[[str], None] = lambda run_id: None
+    """Called when a run's record is new, or its outcome or its additions have changed."""
     replays: ReplayQueue = field(default_factory=ReplayQueue)
     _pending_repairs: list[Callable[[], None]] = field(default_factory=list)
 
