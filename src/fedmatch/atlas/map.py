@@ -77,6 +77,7 @@ def build_map(
     row_count = sum(len(arrays["labels"]) for arrays in tables.values())
     check_memory(4 * row_count * len(variables), f"a map of {row_count:,} rows and {len(variables):,} features")
     frames, means, messages = list[pd.DataFrame](), np.full((row_count, len(variables)), np.nan, np.float32), []
+    omitted_labels = set[str]()
     for name, item in datasets.items():
         arrays, start = tables[name], sum(map(len, frames))
         frame, omitted = _describe_rows(header, name, item, arrays)
@@ -88,8 +89,9 @@ def build_map(
             messages.append(f"{name} lacks {', '.join(absent)}, or its floors withhold that")
         if item.request.table == "metacells" and not arrays["is_metacell"][0]:
             messages.append(f"{name} has sent populations, because its policy lacks atlas_metacells = true")
-        if omitted:
-            messages.append(f"the label map omits these labels of {name}: {', '.join(map(repr, omitted))}")
+        omitted_labels.update(omitted)
+    if omitted_labels:  # Most sites share them, and `obs["site_label"]` shows which.
+        messages.append(f"the label map omits these labels: {', '.join(map(repr, sorted(omitted_labels)))}")
     messages += [f"{run.pair}: {text}" for run in status.runs for text in (run.warning, run.notice) if text]
     observations = pd.concat(frames)
     text_columns = observations.columns.drop(["share", "population", "is_metacell"])
