@@ -103,6 +103,9 @@ def score_pair(arguments, item):
         results = match_datasets(
             datasets, Spec(*(datasets[side].digest for side in SIDES), links, Parameters(seed=run_seed))
         )
+        if isinstance(results, str):
+            print("failed:", *item, results[:200])
+            continue
         for side, partner in PARTNER_SIDES.items():
             sizes = np.diff(datasets[partner].metacell_offsets)
             matching = labels[partner], np.repeat(np.arange(len(sizes)), sizes), results[partner]["pair_metacells"]

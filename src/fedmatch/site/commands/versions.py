@@ -5,13 +5,15 @@ from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from fedmatch.arrays import Array
 from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.preparation.blocks import split_range
 from fedmatch.datasets.preparation.names import compute_source_hash
 from fedmatch.datasets.prepared import FORMAT_VERSION
+from fedmatch.datasets.sources.cell_names import hash_names
+from fedmatch.datasets.sources.matrices import collect_rows
 from fedmatch.datasets.store.manifest import Batch, Manifest, Origin, erase_sample_annotations, format_name_prefix
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
@@ -22,6 +24,8 @@ from fedmatch.site.storage.datasets import open_dataset, read_withdrawn_rows
 from fedmatch.site.storage.generations import is_superseded
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.source_check import detach_batch
+
+_HASHES_PER_SEARCH = 2**20
 
 
 def list_values_digests(batches: Sequence[Batch]) -> set[str]:
@@ -100,18 +104,27 @@ def check_added_persons(earlier: Manifest, manifest: Manifest, min_donor_count: 
         )
 
 
+def _hash_cell_names(staging: Staging, name: str, manifest: Manifest) -> Array:
+    """Return the sorted hashes. A collision of two names only causes a prefix that was not needed."""
+    blocks = map(hash_names, staging.open_cells(name, manifest).iterate_cell_names())
+    hashes = collect_rows(blocks, (manifest.cell_count,), np.uint64)
+    hashes.sort()
+    return hashes
+
+
 def _select_name_prefix(staging: Staging, name: str, manifest: Manifest, index: int) -> str:
     """Return a prefix for the batch `index` that makes its cell names differ from those of every other batch."""
     batch, others = manifest.batches[index], manifest.batches[:index] + manifest.batches[index + 1 :]
     if not others:
         return batch.name_prefix
     candidates = [batch.name_prefix, *map(format_name_prefix, range(index + 1, index + len(others) + 3))]
+    other_hashes = _hash_cell_names(staging, name, replace(manifest, batches=others))
     for prefix in candidates:
-        names = staging.open_cells(
-            name, replace(manifest, batches=(replace(batch, name_prefix=prefix),))
-        ).read_cell_names()
-        blocks = staging.open_cells(name, replace(manifest, batches=others)).iterate_cell_names()
-        if not any(pc.any(pc.is_in(names, value_set=block)).as_py() for block in blocks):
+        hashes = _hash_cell_names(staging, name, replace(manifest, batches=(replace(batch, name_prefix=prefix),)))
+        blocks = (hashes[rows] for rows in split_range(len(hashes), _HASHES_PER_SEARCH))
+        if not any(
+            (other_hashes.take(other_hashes.searchsorted(block), mode="clip") == block).any() for block in blocks
+        ):
             return prefix
     raise InputError(f"dataset {name} already has cells with the source's names, also after any prefix; rename them")
 
@@ -166,11 +179,18 @@ def _take_over_batch(old: Batch, new: Batch) -> Batch | None:
 
 def _has_order_of_dataset(layout: SiteLayout, staging: Staging, version: Registration, manifest: Manifest) -> bool:
     with suppress(DamagedDatasetError):
-        names = open_dataset(layout, version.info.digest).read_cell_names()
-        rows = np.delete(np.arange(len(names)), read_withdrawn_rows(layout, version.info.digest))
-        return bool(
-            staging.open_cells(version.info.name, manifest).read_cell_names().equals(names.take(pa.array(rows)))
+        dataset = open_dataset(layout, version.info.digest)
+        rows = np.delete(
+            np.arange(dataset.cell_count, dtype=np.int32), read_withdrawn_rows(layout, version.info.digest)
         )
+        if len(rows) != manifest.cell_count:
+            return False
+        for names in staging.open_cells(version.info.name, manifest).iterate_cell_names():
+            block_rows, rows = np.split(rows, [len(names)])
+            expected = dataset.read_cell_names(slice(int(block_rows[0]), int(block_rows[-1]) + 1))
+            if not names.equals(expected.take(block_rows - block_rows[0])):
+                return False
+        return True
     return False
 
 

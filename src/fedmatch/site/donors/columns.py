@@ -4,10 +4,9 @@ import shlex
 from collections.abc import Collection
 from contextlib import suppress
 
-import numpy as np
-
 from fedmatch.arrays import Array
 from fedmatch.datasets.donor_ids import normalize_id
+from fedmatch.datasets.sources.annotations import drop_unused_categories
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.errors import InputError
 from fedmatch.site.donors.registry import Registry
@@ -15,8 +14,7 @@ from fedmatch.site.donors.registry import Registry
 
 def _read_values(source: CellSource, column: str, is_kept: Array) -> list[str]:
     with suppress(InputError):  # An unreadable column is not stored either.
-        indices, values = source.read_column(column).factorize()
-        return [str(values[index]) for index in np.unique(indices[is_kept]) if index >= 0]
+        return list(map(str, drop_unused_categories(source.read_column(column)[is_kept]).categories))
     return []
 
 
