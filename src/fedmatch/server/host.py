@@ -16,7 +16,7 @@ from fedmatch.protocol.records import RunRecord, merge_records
 from fedmatch.protocol.spec import PARTNER_SIDES, Side
 from fedmatch.replication.progress import Progress
 from fedmatch.replication.verifier import RecordVerifier
-from fedmatch.server.runs import ActiveRun, PendingWrite, RunTable, SiteReply
+from fedmatch.server.runs import ActiveRun, RunTable, SiteReply
 from fedmatch.transport.connection import Connection, RemoteError
 
 _SITE_BYTES = Counter("fedmatch_site_array_bytes", "Bytes of score blocks and summaries received from sites.")
@@ -38,7 +38,7 @@ class DriverHost:
         self._runs, self._verifier, self._solve_round = runs, verifier, solve_round
         self._opened: dict[str, messages.Opened] = {}
         self._received_round_count = 0
-        self._started_write: tuple[RunRecord, PendingWrite] | None = None
+        self._deferred_record: RunRecord | None = None
 
     async def drive_run(self) -> None:
         procedure, result = drive_run(self._run.record, is_blocking=self._run.is_open_blocking), None
@@ -84,11 +84,12 @@ class DriverHost:
             case instructions.StartStore(record):
                 if len(record.commits) > max(len(self._run.record.commits), self._received_round_count):
                     self._run.own_round_count = len(record.commits)
-                self._started_write = record, self._runs.start_write(record)
+                self._deferred_record = record
+                self._runs.defer_write(record)
                 return None
             case instructions.StoreRecord(record):
-                if self._started_write and self._started_write[0] is record:
-                    return merge_records(await self._runs.wait_for_write(self._started_write[1]), self._run.record)
+                if record is self._deferred_record and merge_records(stored := self._run.record, record) == stored:
+                    return stored
                 return await self._runs.store_record(record)
             case instructions.ReadClock():
                 return time.time()

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -22,16 +23,13 @@ from fedmatch.server.shards import SolveContext
 
 _LOGGER = logging.getLogger(__name__)
 _LEDGER_RETRY_SECONDS = 1.0
+_GROUP_SECONDS = 0.01
+"""The least interval between a transaction and one that nobody waits for yet. It is shorter than a solve."""
 _Changes = list[tuple[RunRecord | None, RunRecord]]
 _SETTLED_RUNS = Counter("fedmatch_runs_settled", "Runs whose outcome this server has learned.", ["state"])
 _RUN_SECONDS = Histogram(
     "fedmatch_run_seconds", "Submit-to-result time of succeeded runs.", buckets=(1, 2, 4, 8, 16, 32, 64, 128, 512)
 )
-
-
-class PendingWrite(NamedTuple):
-    changes: asyncio.Future[_Changes]
-    record_index: int
 
 
 class SiteReply(NamedTuple):
@@ -96,6 +94,8 @@ class RunTable:
         self.site_copies = SiteCopies()
         self._server, self._on_change = server, on_change
         self._last_write: tuple[WriteBatch, asyncio.Future[_Changes]] | None = None
+        self._deferred_records: list[RunRecord] = []
+        self._write_time = 0.0
         self._max_sort_time = ledger.read_max_sort_time()
         self._write_error: str | None = None
         self._write_retry: asyncio.Task[None] | None = None
@@ -147,19 +147,31 @@ class RunTable:
 
     async def store_record(self, record: RunRecord) -> RunRecord:
         """Like `store_records`, but concurrent calls share a flush."""
-        return await self.wait_for_write(self.start_write(record))
+        self._start_deferred_writes()
+        write, index = self._start_write(record)
+        return (await self.worker.wait_for_result(write))[index][1]
 
-    async def wait_for_write(self, write: PendingWrite) -> RunRecord:
-        return (await self.worker.wait_for_result(write.changes))[write.record_index][1]
+    def defer_write(self, record: RunRecord) -> None:
+        """Store `record` soon, with others. Its `ActiveRun` shows when that has succeeded."""
+        if not self._deferred_records:
+            delay_seconds = self._write_time + _GROUP_SECONDS - time.monotonic()
+            asyncio.get_running_loop().call_later(max(delay_seconds, 0.0), self._start_deferred_writes)
+        self._deferred_records.append(record)
 
-    def start_write(self, record: RunRecord) -> PendingWrite:
+    def _start_deferred_writes(self) -> None:
+        records, self._deferred_records = self._deferred_records, []
+        with suppress(LedgerError):  # Each driver repeats its write, and then gets the error.
+            for record in records:
+                self._start_write(record)
+
+    def _start_write(self, record: RunRecord) -> tuple[asyncio.Future[_Changes], int]:
         self.worker.check_not_blocked()
         if self._last_write is None or not self._last_write[0].add_record(record):
-            batch = WriteBatch(self.ledger, record)
+            batch, self._write_time = WriteBatch(self.ledger, record), time.monotonic()
             self._last_write = batch, self.worker.start_operation(batch.store_records)
             self._last_write[1].add_done_callback(partial(self._finish_write, batch.records))
         batch, write = self._last_write
-        return PendingWrite(write, len(batch.records) - 1)
+        return write, len(batch.records) - 1
 
     async def store_records(
         self, records: Sequence[RunRecord], peer_cursor: tuple[str, Cursor] | None = None
