@@ -114,13 +114,13 @@ class Client:
         body = encode_request(statement)
         return Signed(body, *sign_message(self._directory, body))
 
-    def _place_request(self, request: RunRequest, server: str) -> RunRequest:
+    def _place_request(self, request: RunRequest, server: str, sites: Iterable[api.SiteInfo]) -> RunRequest:
         """Draw nonces until `server`, which has just answered, is one of the run's. All three could be down."""
         placement = self._servers.members.placement
         while server in placement.live_servers:
             if server in placement.get_holders(compute_run_id(msgspec.msgpack.encode(request))):
                 break
-            request = msgspec.structs.replace(request, nonce=secrets.token_hex(16))
+            request = msgspec.structs.replace(request, nonce=create_nonce(sites))
         return request
 
     def plan_run(
@@ -182,7 +182,7 @@ class Client:
         researcher = read_identity(self._directory).name
         request = _validate_fields(
             RunRequest(
-                secrets.token_hex(16),
+                create_nonce(sites),
                 researcher,
                 protein_site,
                 rna_site,
@@ -191,7 +191,7 @@ class Client:
                 name or msgspec.UNSET,
             )
         )
-        signed_request = self._sign_statement(self._place_request(request, server))
+        signed_request = self._sign_statement(self._place_request(request, server, sites))
         return RunPlan(compute_run_id(signed_request.body), signed_request, resolved)
 
     def submit_plan(self, plan: RunPlan, *, is_new: bool = False) -> api.RunStatus:
@@ -573,6 +573,11 @@ class Client:
             msgspec.structs.replace(overview, sites=tuple(map(update_site, overview.sites)))
             for _, overview in sorted(overviews.items())
         ]
+
+
+def create_nonce(sites: Iterable[api.SiteInfo]) -> str:
+    """The epochs prove to the run's `sites` that they cannot have lost any of its writes."""
+    return "-".join([secrets.token_hex(16), *(site.epoch for site in sites)])
 
 
 def create_parameters(seed: int, sample_size: int | Literal["all"], accept_inconclusive: bool = False) -> Parameters:

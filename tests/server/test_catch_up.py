@@ -101,8 +101,9 @@ def complete_run(cluster):
     return status
 
 
-def test_runs_go_on_with_one_server_down_until_both_sites_restart(cluster):
+def test_only_older_runs_wait_if_both_sites_restart_with_one_server_down(cluster):
     complete_run(cluster)
+    old_plan = cluster.client.plan_run(*SIDES)
     kill_nodes(cluster, "server-1", "rna")
     start_nodes(cluster, "rna")
     wait_for_sites(cluster, SERVERS[1:], SIDES)
@@ -110,14 +111,15 @@ def test_runs_go_on_with_one_server_down_until_both_sites_restart(cluster):
     kill_nodes(cluster, "protein")
     start_nodes(cluster, "protein")
     wait_for_sites(cluster, SERVERS[1:], SIDES)
-    run_id = cluster.client.submit_run(*SIDES).run_id
+    complete_run(cluster)
+    run_id = cluster.client.submit_plan(old_plan, is_new=True).run_id
     with pytest.raises(UnavailableError, match=r"rna has not caught up with server-1.*change-servers"):
         cluster.client.get_status(run_id)
     cluster.start_processes()
     assert cluster.wait_for_end(run_id).state == "succeeded"
     kill_nodes(cluster, "server-1", "server-2")
     complete_run(cluster)
-    assert len(cluster.client.list_runs()) == 4
+    assert len(cluster.client.list_runs()) == 5
 
 
 def test_cancellation_is_confirmed_only_if_no_server_can_complete_the_run(cluster):
@@ -274,11 +276,12 @@ def test_restored_site_stays_restored_until_it_has_pulled_every_server(cluster, 
 def test_steward_lets_a_restored_site_send_with_one_server(cluster, tmp_path):
     directory = cluster.nodes["protein"].directory
     write_backup(directory, tmp_path / "site.zip")
+    plan = cluster.client.plan_run(*SIDES)
     kill_nodes(cluster, "protein", "server-1", "server-2")
     restore_node(cluster, "protein", tmp_path / "site.zip")
     start_nodes(cluster, "protein")
     wait_for_sites(cluster, ["server-3"], SIDES, blocked_site="protein")
-    run_id = cluster.client.submit_run(*SIDES).run_id
+    run_id = cluster.client.submit_plan(plan, is_new=True).run_id
     wait_until(lambda: "not caught up with server-1 or server-2" in describe_catch_up(cluster, "protein"))
     run_command("site", "confirm-withdrawals", "--directory", directory, "--yes")
     wait_until(lambda: read_site_record(load_layout(directory), run_id).has_result)

@@ -246,6 +246,8 @@ class SiteInfo(msgspec.Struct, frozen=True):
     """Whether it serves the runs of superseded or withdrawn datasets. A withdrawal can leave it no others."""
     worker_counts: tuple[int, int] = (0, 0)
     """The connected site's ready workers, and all that it expects."""
+    epoch: str = ""
+    """That of the connected site's status, for the nonce of a new run."""
 
     @property
     def is_serving(self) -> bool:

@@ -46,6 +46,7 @@ class Signed(msgspec.Struct, frozen=True):
 
 class RunRequest(msgspec.Struct, frozen=True, tag="run"):
     nonce: str
+    """Random, followed by the epochs of the two sites at the time of the plan, if they were connected."""
     researcher: Name
     protein_site: Name
     rna_site: Name

@@ -203,4 +203,7 @@ def _describe_group_gap(run_lists: Mapping[str, RunList], sites: frozenset[str],
     reason = f"these sites have not reported their runs: {', '.join(sorted(names))}"
     if absent_servers:
         return f"{reason}; start {absent_servers}, or remove it with `fedmatch cluster change-servers`"
-    return f"{reason}; if one has left for good, add it to retired_sites in each server's node.toml"
+    return (
+        f"{reason}; only runs with {' or '.join(sorted(sites - pulled_sites))} can be missing or outdated, until each "
+        "has connected. Only for a site that has left for good, set retired_sites in each server's node.toml"
+    )

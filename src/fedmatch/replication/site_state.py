@@ -1,11 +1,15 @@
 """How far a site process has caught up, by the rule of `quorum.py`."""
 
+import secrets
 from dataclasses import dataclass, field
 from typing import Protocol
 
 from fedmatch.protocol.messages import Level, Membership, Page
 from fedmatch.protocol.placement import Placement, get_site_key
+from fedmatch.protocol.records import RunRecord
 from fedmatch.replication.quorum import PullHistory, intersects_majorities
+
+_EPOCH_BYTES = 8
 
 
 class SiteView(Protocol):
@@ -51,6 +55,8 @@ class SiteCatchUp:
         self.known_sites = frozenset({site})
         """The sites that the servers have named. Each server learns them, so that its lists omit no site's runs."""
         self.max_catalog_version = 0
+        self.epoch = secrets.token_hex(_EPOCH_BYTES)
+        """Changes whenever the site may have lost a write. A request that quotes it is newer than any such loss."""
         self._last_pulls = _Pulls(members.placement)
 
     @property
@@ -75,12 +81,14 @@ class SiteCatchUp:
         """Whether a server's pull returns all records that the current placement gives it."""
         return self.offered_servers in (frozenset(), self._members.placement.servers)
 
-    def get_link_levels(self, run_id: str, sites: tuple[str, str]) -> dict[str, Level]:
-        pulls = self._pulls
-        min_level = Level.TRANSITIVE if pulls.partners.issuperset(sites) else Level(pulls.was_at_level_1)
+    def get_link_levels(self, record: RunRecord) -> dict[str, Level]:
+        """The site has lost nothing of a run that was planned in this epoch, so it is at level 1 without a pull."""
+        pulls, sites = self._pulls, record.request.sites
+        is_at_level_1 = pulls.was_at_level_1 or self.epoch in record.request.nonce
+        min_level = Level.TRANSITIVE if pulls.partners.issuperset(sites) else Level(is_at_level_1)
         return {
             server: max(pulls.history.get_link_level(server, sites), min_level)
-            for server in pulls.placement.get_holders(run_id)
+            for server in pulls.placement.get_holders(record.run_id)
         }
 
     def add_pull(self, server: str, last_page: Page, has_withdrawals: bool) -> None:
@@ -98,7 +106,7 @@ class SiteCatchUp:
 
     def reset_records(self) -> None:
         """Start again after the ledger has been replaced."""
-        self._last_pulls = _Pulls(self._members.placement)
+        self._last_pulls, self.epoch = _Pulls(self._members.placement), secrets.token_hex(_EPOCH_BYTES)
 
     def _get_withdrawal_placement(self) -> Placement:
         if self._members.membership.version:

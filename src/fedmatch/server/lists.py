@@ -162,9 +162,9 @@ class ListReader:
         reason = self._sites.describe_catch_up(name)
         has_retired = any(catalog.is_listed(researcher, dataset) for dataset in catalog.retired_digests)
         is_listed = catalog.is_listed(researcher)
-        worker_counts = status.worker_counts if status else (0, 0)
+        worker_counts, epoch = (status.worker_counts, status.epoch) if status else ((0, 0), "")
         return api.SiteInfo(
-            name, status is not None, datasets, is_listed, reason, catalog.version, has_retired, worker_counts
+            name, status is not None, datasets, is_listed, reason, catalog.version, has_retired, worker_counts, epoch
         )
 
     def get_overview(self, researcher: str) -> api.Overview:

@@ -149,7 +149,9 @@ class Consortium:
         task.add_done_callback(lambda _: self.identities.pop("steward"))
         return task
 
-    def create_plan(self, nonce, rna_site, seed):
+    def create_plan(self, nonce, rna_site, seed, *, has_epochs=False):
+        if has_epochs:
+            nonce = "-".join([nonce, *(self.network.site_epochs.get(site, "") for site in (SITES[0], rna_site))])
         body = msgspec.msgpack.encode(RunRequest(nonce, "researcher", SITES[0], rna_site, create_spec(seed)))
         return RunPlan(compute_run_id(body), Signed(body, *sign_message(self.directory, body)), None)
 

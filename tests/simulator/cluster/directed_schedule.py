@@ -15,6 +15,8 @@ _RUN_SITES = SITES[:2]
 class DirectedSchedule(Scenario):
     """All nodes catch up between two episodes, so each episode may lose all but one of a write's copies."""
 
+    alternates_epochs = True
+
     def __init__(self, consortium, seed):
         super().__init__(consortium)
         self._random = Random(f"directed/{seed}")

@@ -1,6 +1,7 @@
 """What the production servers, sites, shards and clients get instead of threads, sockets, clocks and the method."""
 
 import asyncio
+import itertools
 import logging
 import os
 import random
@@ -15,6 +16,7 @@ from unittest.mock import AsyncMock, Mock, patch
 
 from fedmatch.deploy import servers as operator
 from fedmatch.protocol.messages import Catalog
+from fedmatch.replication import site_state
 from fedmatch.server import api, transfers
 from fedmatch.server import service as server
 from fedmatch.shard import service as shard
@@ -93,6 +95,8 @@ def _start_erasure_thread(worker):
 
 
 def _list_replacements(loop, network, databases):
+    epochs = (f"epoch{number:011}" for number in itertools.count())
+
     def connect(*arguments, connect=sqlite3.connect, **options):
         databases.append((arguments[0], database := connect(*arguments, factory=_UnflushedDatabase, **options)))
         return database
@@ -104,6 +108,7 @@ def _list_replacements(loop, network, databases):
             "sleep": lambda seconds: wait_for_result(asyncio.sleep(seconds)),
         },
         secrets: {"token_hex": lambda byte_count: random.randbytes(byte_count).hex()},
+        site_state: {"secrets": SimpleNamespace(token_hex=lambda _: next(epochs))},
         os: {"fsync": id, "fdatasync": id},
         sqlite3: {"connect": connect},
         endpoints: {"dial": network.dial},

@@ -13,6 +13,7 @@ import msgspec
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.pki.credentials import load_credentials
+from fedmatch.protocol.messages import SiteStatus
 from fedmatch.transport.connection import ConnectionClosedError, RemoteError
 from tests.simulator.cluster.loop import CURRENT_PROCESS, wait_for_result
 
@@ -146,6 +147,8 @@ class Network:
         self.load_credentials = lambda name: load_credentials(get_node_directory(directory, name))
         self.blocked_routes, self.message_counts = Counter(), Counter()
         self.on_message = lambda sender, message: None
+        self.site_epochs = {}
+        """The last one that each site has reported, which may be that of a killed process."""
         self._identities, self._listeners = identities, {}
         # A generator for each route keeps the delays independent of the order in which a node iterates over a set.
         self._get_random = cache(lambda *route: Random(f"{seed}/{route}"))
@@ -159,6 +162,8 @@ class Network:
 
     def observe_message(self, sender, message):
         self.message_counts[type(message).__name__] += 1
+        if isinstance(message, SiteStatus):
+            self.site_epochs[sender] = message.epoch
         self.on_message(sender, message)
 
     async def start_listener(self, directory, application, host, port):

@@ -40,7 +40,7 @@ class ProgressSchedule(DirectedSchedule):
                 owner.set_result(sender)
 
         consortium.network.on_message = stop_run
-        plan = consortium.create_plan(next(self._nonces), SITES[1], 2)
+        plan = self.create_plan(next(self._nonces))
         await self.send_request(self.checker.submit_run, plan)
         await owner
         consortium.network.on_message = observe_message

@@ -14,6 +14,9 @@ STEP_SECONDS = 6
 
 
 class Scenario:
+    alternates_epochs = False
+    """Whether every other plan quotes the sites' epochs. Without them, a run is like one from before their start."""
+
     def __init__(self, consortium):
         self.consortium, self.checker = consortium, HistoryChecker(consortium)
         self._nonces = map(str, itertools.count())
@@ -27,9 +30,12 @@ class Scenario:
 
         await self.consortium.start_researcher("client", call_action)
 
+    def create_plan(self, nonce):
+        return self.consortium.create_plan(nonce, SITES[1], 2, has_epochs=self.alternates_epochs and int(nonce) % 2)
+
     async def submit_runs(self, count=1):
         for nonce in itertools.islice(self._nonces, count):
-            await self.send_request(self.checker.submit_run, plan := self.consortium.create_plan(nonce, SITES[1], 2))
+            await self.send_request(self.checker.submit_run, plan := self.create_plan(nonce))
         await asyncio.sleep(STEP_SECONDS)
         return plan.run_id
 

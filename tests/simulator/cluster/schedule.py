@@ -64,7 +64,7 @@ class Schedule:
             with suppress(UnavailableError):
                 if run_id is None or draw < 0.25:
                     fields = str(random.random()), random.choice(SITES[1:]), random.randrange(SEED_COUNT)
-                    checker.submit_run(client, self._consortium.create_plan(*fields))
+                    checker.submit_run(client, self._consortium.create_plan(*fields, has_epochs=draw < 0.125))
                 elif draw < 0.45:
                     checker.list_runs(client)
                 else:

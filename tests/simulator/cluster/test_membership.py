@@ -316,7 +316,7 @@ def test_run_is_planned_from_a_server_that_returns_during_its_removal():
             await scenario.change_servers([consortium.create_server()], ["server-2"])
         request = RunRecord(consortium.create_plan("run", "rna-1", 2).signed_request, submitted_at=0.0).request
         with patch("secrets.token_hex", side_effect=map(str, range(1000))):  # An endless search raises StopIteration.
-            assert Client(consortium.directory)._place_request(request, "server-2") == request
+            assert Client(consortium.directory)._place_request(request, "server-2", []) == request
 
     simulate_scenario(execute_schedule, 2)
 

@@ -145,6 +145,7 @@ class _Site:
             is_disk_blocked=disk_seconds > min(_BLOCKED_DISK_SECONDS, deadline_seconds / 2),
             slow_runs=self._workers.list_slow_runs(deadline_seconds),
             declined_runs={name: runs for name, link in links.items() if (runs := link.server_status.declined_runs)},
+            epoch=self._catch_up.state.epoch,
             slow_servers=tuple(name for name, link in links.items() if link.server_status.is_slow),
             configured_servers=tuple(server.name for server in config.servers),
             catch_up_reason=self._catch_up.describe_wait(),
@@ -230,7 +231,7 @@ class _Site:
         if not isinstance(message, messages.Open | messages.Merge):
             return await self._create_reply(link, message)
         # Taken first: a pull that ends later may have added something to the record.
-        link_levels = self._catch_up.state.get_link_levels(message.record.run_id, message.record.request.sites)
+        link_levels = self._catch_up.state.get_link_levels(message.record)
         reply = await self._create_reply(link, message)
         return (
             replace(reply, link_levels=link_levels) if isinstance(reply, messages.Opened | messages.Merged) else reply
