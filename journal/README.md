@@ -33,7 +33,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Replication | [What a status may report](status-quorum.md), [the ledger's total](ledger-total.md) |
 | Atlas | [Design](atlas-design.md), [consensus](atlas-consensus.md), [embedding](atlas-embedding.md) |
 | Speed | [Where the time goes](where-the-time-goes.md) |
-| Many machines | [Remote workers](remote-workers.md) |
+| Many machines | [Remote workers](remote-workers.md), [slow servers and many links](slow-servers.md) |
 | Tests | [Races, and faults outside the model](test-races.md) |
 
 ## Bugs

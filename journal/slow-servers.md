@@ -1,0 +1,70 @@
+# Slow servers, many links, and restarts while a server is down
+
+## A slow server cost more than a dead one
+
+A server whose flushes took 1 s stayed the owner of its runs, because only a blockage of 2.5 s counted. A hung server accepts
+TCP connections, so each new command that asked it first waited for the whole timeout of 4 s.
+
+| Cluster simulator, virtual seconds | Before | Now |
+|---|---|---|
+| The slowest of nine runs, with three healthy servers | 0.8 | 0.8 |
+| The same if one server takes 1 s for each write | 4.4 | 1.0 |
+| A status, record, list or submit of a new client, with one hung server | up to 4.2 | under 1 |
+
+**The server measures itself.** After a ledger operation of 0.4 s it tells the sites, which pass that on with the servers that
+they reach. It then counts as having declined every run, so it still drives one that no other server can, and nothing changes if all
+are slow. The flag lasts 10 s, because each change of owner repeats a round.
+
+**The client asks the next server** once a request is overdue, and keeps the first request open.
+
+| Option | Why not |
+|---|---|
+| Report the slow server as not ready | A server without shards would rank equally, and could become the owner |
+| List its runs in `declined_runs` | Up to 10,000 ids in every status |
+| A short timeout for the first attempt | Under load every attempt would be discarded and repeated |
+| A fixed delay of 0.5 s | Over a long link every submit would go to two servers. The delay is therefore at least three times the client's usual latency |
+| Ask all three at once | Three times the exchanges with the sites |
+| Abandon the others once the replies suffice | If a site is absent, every server waits for it, and only the owner's reply has the reason. The time that one server has needed is therefore granted to the others |
+
+**What remains.** A server that hangs in the middle of a run keeps it for the 3 s of the link's timeout. `cluster status` and the
+atlas commands ask every server, and still wait 4 s for a hung one.
+
+## The catch-up was quadratic
+
+Each pull of one server extends a site's set of pulled peers, and the site then asked all its servers to pull again. A node now
+announces such a change at most once in 10 ms times the number of servers or sites, so no node serves more than about 100 of
+those pulls a second. Reaching level 1 is still announced at once. A site also has at most eight handshakes in progress. A dial
+counts for 1 s at most, or a tenth of the servers being unreachable would take all eight.
+
+| | Before | Now |
+|---|---|---|
+| Pulls a link, 12 servers that start 50 ms apart (simulator) | 11.6 | 10.4 |
+| The same with 48 servers | 20.6 | 9.9 |
+
+The pages still carry the whole sets of sites. With the bounded rate, sending only changes was not needed.
+
+A link that either end watches, because it has an unfinished run, is pulled within 10 s instead of 22 minutes with 132 servers.
+The puller's own view would not do: the end that has missed the run is the one that has to pull.
+
+## Restarts while one of three servers is down
+
+Both sites of a pair restart, and neither can pull the dead server. By [the levels](catch-up-levels.md) neither counts, so even a
+run that is submitted afterwards waited. But a process cannot have lost a write of a run that did not exist when it started.
+
+| How a site learns that a run is new | Result |
+|---|---|
+| The client's `is_new` flag, passed on by the server | Unsafe. A hung server can deliver the first submit after a cancellation, a rollback and a restart |
+| The submit's time | Clocks only order lists |
+| **The signed request quotes a random value of the site's process** | Chosen. It needs no state, no trust and no new format: the value is part of the nonce |
+
+The exhaustive model of the levels was extended by one bit for each site, which a restart clears and which counts as level 1. With
+two losses at a time, none of its 591 million states gives a stale answer. If the bit survives a restart, one does. Half of the
+runs of the cluster simulator's schedules now quote the epochs.
+
+**Two cases are impossible.** Intact nodes cannot be told from reverted ones.
+
+- *Older runs, after both sites have restarted.* The dead server and both sites confirm a cancellation, and both sites return with
+  older snapshots. The two live servers and the sites then hold exactly what they would after plain restarts without it.
+- *A list, after all servers have restarted during a site's absence.* All servers and that site confirm a submit, and the servers
+  return with older snapshots. Only the absent site knows the run. The list therefore still exits with 3. It prints the runs that it
+  has, and now names the sites whose runs can be missing, instead of leading with the advice to retire them.
