@@ -11,6 +11,8 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from random import Random
+from unittest import mock
 
 import anndata
 import numpy as np
@@ -29,6 +31,7 @@ from fedmatch.releases.selection import create_selection
 from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.export import load_result
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.transport.config import NodeConfig
 
 CASES = ("teaseq", "mimitou")
@@ -61,13 +64,15 @@ def normalize_counts(counts: pd.DataFrame, side: Side) -> pd.DataFrame:
 
 
 @contextmanager
-def start_sites(tables: _Tables, linked_genes: tuple[str, ...]) -> Iterator[LocalCluster]:
+def start_sites(tables: _Tables, linked_genes: tuple[str, ...], seed: int) -> Iterator[LocalCluster]:
     with tempfile.TemporaryDirectory(prefix="fedmatch-") as name:
         cluster = LocalCluster.create(Path(name) / "cluster", SIDES, 1, 1, NodeConfig())
         for side, table in tables.items():
             table[table.obs["site"] == side].copy().write_h5ad(path := Path(name) / f"{side}.h5ad")
             options = PrepareOptions(side, min_metacell_donors=3, donor_column="donor", extra_genes=linked_genes)
             layout = load_layout(get_node_directory(cluster.directory, side))
+            with mock.patch("secrets.token_bytes", Random(f"{side} {seed}").randbytes):  # The secret seeds the noise.
+                load_site_secret(layout)
             register_dataset(layout, "cells", str(path), options, thread_count=1)
         start_cluster(cluster)
         try:
@@ -95,7 +100,7 @@ def score_values(imputed: pd.DataFrame, measured: pd.DataFrame, cells: pd.DataFr
 
 def score_case(directory: Path, seed: int) -> Iterator[dict[str, object]]:
     tables, linked_genes = read_cells(directory, seed), tuple(gene for _, gene in read_links(directory / "links.csv"))
-    with start_sites(tables, linked_genes) as cluster:
+    with start_sites(tables, linked_genes, seed) as cluster:
         client = Client(cluster.directory)
         run_id = client.wait_for_run(client.submit_run(*SIDES, links=directory / "links.csv").run_id).run_id
         client.impute_genes(run_id)

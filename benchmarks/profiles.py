@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import warnings
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -62,9 +63,11 @@ def list_steps(cluster: LocalCluster, run_id: str, output_path: Path) -> dict[st
     def annotate_cells() -> None:
         with h5py.File(output_path) as file:
             data = anndata.AnnData(obs=anndata.io.read_elem(file["obs"])[[]])
-        fedmatch.annotate(data, protein, run_id, genes=GENES)
+        with warnings.catch_warnings(action="ignore"):  # Most synthetic genes are noise.
+            fedmatch.annotate(data, protein, run_id, genes=GENES)
 
     return {
+        "all_genes_first": lambda: client.impute_genes(run_id),
         "all_genes_command": partial(
             run_command, "run", "impute-genes", run_id, "--cluster", cluster.directory, "--all"
         ),
@@ -80,13 +83,16 @@ def list_steps(cluster: LocalCluster, run_id: str, output_path: Path) -> dict[st
 
 def measure_steps(cluster: LocalCluster, names: list[str] | None) -> dict[str, object]:
     client, report = fedmatch.Client(cluster.directory), dict[str, object]()
+    layouts = [load_layout(get_node_directory(cluster.directory, site)) for site in SITES]
+    for path in (path for layout in layouts for path in layout.column_directories[0].glob("*/_features-*")):
+        path.unlink()  # The cache of an earlier call.
     run_id = client.wait_for_run(client.submit_run(*SITES).run_id, timeout_seconds=600).run_id
     client.impute_genes(client.wait_for_run(client.submit_run(*SITES).run_id).run_id, GENES[0])  # Compiles the kernels.
     with tempfile.TemporaryDirectory(dir=cluster.directory) as directory:
         for name, step in list_steps(cluster, run_id, Path(directory) / "cells.h5ad").items():
             if names is None or name in names:
                 report[name] = measure_step(cluster, step)
-    for entry in read_audit_entries(load_layout(get_node_directory(cluster.directory, "rna-1"))):
+    for entry in read_audit_entries(layouts[1]):
         if entry.run_id == run_id and entry.kind in ("genes", "gene_profiles"):
             report[entry.kind] = {"count": len(entry.names), "bytes": entry.byte_count}
     client.remove_run(run_id)

@@ -137,7 +137,10 @@ def test_withdrawal_ends_the_releases_and_removal_deletes_them(cluster, client, 
     directory = get_directory(cluster, "rna")
     donors = anndata.read_h5ad(data_directory / "rna.h5ad").obs["donor"]
     before = load_imputed(directory, run_id, markers=MARKERS)
+    cache_directory = load_layout(directory).column_directories[0]
+    assert list(cache_directory.glob("*/_features-*"))
     run_in_process("site", "withdraw", "--directory", directory, "--dataset", "cells", "--donor", donors.iloc[0])
+    assert not list(cache_directory.glob("*/_features-*"))
     after = load_imputed(directory, run_id, markers=MARKERS)  # The embedding has lost the donor's cells too.
     assert after.index.equals(donors.index[donors != donors.iloc[0]]) and after.corrwith(before).min() > 0.99
     with pytest.raises(InputError, match="withdrawn"):

@@ -11,7 +11,6 @@ import numpy as np
 
 from fedmatch.arrays import Array, Arrays, decode_arrays, describe_arrays, encode_arrays
 from fedmatch.atlas.alignment.site import average_populations, get_shared_populations
-from fedmatch.datasets.floors import PooledFeatures
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.links.resolve import GeneIndex
 from fedmatch.numerics.embedding import DIMENSION_COUNT
@@ -22,6 +21,7 @@ from fedmatch.releases.gene_quality import SharedPopulations
 from fedmatch.releases.genes import convert_values
 from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, Sender
 from fedmatch.releases.levels import compute_level_factors
+from fedmatch.releases.profiles import compute_profiles
 
 _MAX_ARRAY_BYTES = MAX_MESSAGE_BYTES - (1 << 20)
 
@@ -55,30 +55,27 @@ def _find_features(dataset: PreparedDataset, names: Sequence[str]) -> list[str |
     return [name if name in features else next(iter(index.find_genes(name)), None) for name in names]
 
 
-def _read_means(
-    dataset: PreparedDataset, sender: Sender, names: Sequence[str], select_rows: Callable[[Array], Array]
-) -> Array:
-    """Return float32[row, feature]. `select_rows` maps the pool means of one feature to the rows.
+def _read_means(dataset: PreparedDataset, sender: Sender, names: Sequence[str], has_metacells: bool) -> Array:
+    """Return float32[population or meta-cell, feature].
 
     A feature is NaN if it is absent, or if the floors leave so little of it that its means would read as no expression.
     """
-    shared_count, features = dataset.shared_metacell_count, _find_features(dataset, names)
-    columns, found = [index for index, name in enumerate(features) if name], list(filter(None, features))
-
-    def convert_means(values: Array, is_suppressed: bool = False) -> Array:
-        return select_rows(values) * np.float32("nan" if is_suppressed or (values == values[0]).all() else 1)
-
-    def convert_gene(gene: PooledFeatures) -> Array:
-        return convert_means(gene.values[0], gene.is_suppressed[0])
-
-    if dataset.side == "protein":
-        rows = map(dataset.linkable_features.index, found)
-        vectors = [convert_means(dataset.linkable_values[row : row + 1][0, :shared_count]) for row in rows]
+    shared, features = SharedPopulations.read_dataset(dataset), _find_features(dataset, names)
+    means = np.full((len(shared.indices if has_metacells else shared.sizes), len(names)), np.nan, np.float32)
+    if not (found := list(filter(None, features))):
+        return means
+    if dataset.side == "protein":  # Its stored pool means need no pass over the cells.
+        rows = (dataset.linkable_features.index(name) for name in found)
+        vectors = (dataset.linkable_values[row : row + 1][0, : len(shared.indices)] for row in rows)
+        values = np.column_stack([vector if has_metacells else shared.average_values(vector) for vector in vectors])
+        values, is_suppressed = values * compute_level_factors(dataset, found), np.zeros(len(found), bool)
+    elif has_metacells:
+        pooled = sender.pool_genes(found)
+        values, is_suppressed = pooled.values.T * compute_level_factors(dataset, found), pooled.is_suppressed
     else:
-        vectors = sender.map_pooled_features(convert_gene, found) if found else []
-    means = np.full((len(select_rows(np.zeros(shared_count))), len(names)), np.nan, np.float32)
-    for column, vector, factor in zip(columns, vectors, compute_level_factors(dataset, found), strict=True):
-        means[:, column] = vector * factor
+        values, is_suppressed, _ = compute_profiles(sender, dataset, found)
+    values[:, is_suppressed | (values == values[:1]).all(axis=0)] = np.nan
+    means[:, list(map(bool, features))] = values
     return means
 
 
@@ -94,14 +91,14 @@ def compute_table(
         order = np.lexsort([*positions.T, populations])
         arrays: Arrays = {"positions": positions[order], "populations": populations[order].astype(np.uint8)}
         groups = np.argsort(order)
-        means = convert_values(_read_means(dataset, sender, query.features, lambda values: values[order]))
+        means = convert_values(_read_means(dataset, sender, query.features, has_metacells=True))[order]
     else:
         arrays = {
             "positions": embed_components(average_populations(dataset, components)),
             "shares": (np.bincount(populations) / len(populations)).astype(np.float32),
         }
         groups = populations
-        means = _read_means(dataset, sender, query.features, SharedPopulations.read_dataset(dataset).average_values)
+        means = _read_means(dataset, sender, query.features, has_metacells=False)
     labels, label_names, feature_names = np.full(len(means), -1, np.int32), tuple[str, ...](), tuple[str, ...]()
     if query.label_column:
         labels, label_names = _label_groups(groups, sender.label_column(query.label_column))

@@ -16,20 +16,29 @@ from fedmatch.releases.genes import choose_column_names
 from fedmatch.releases.interfaces import Imputer, ReleasedFields
 from fedmatch.releases.selection import ALL_FEATURES
 
-_SHARPNESS = 8
+_SHARPNESS = 6
 """A cell weights a population by its pair count times `exp(_SHARPNESS * cosine)`."""
 _CELLS_PER_CHUNK = 2048
 
 
+def _average_profiles(arrays: Arrays, profiles: Array, positions: Array) -> Array:
+    """Return float32[column, position] for the float32[population, column] `profiles`."""
+    cosines = transform_rows(normalize_rows(positions), arrays["directions"].T)
+    weights = compute_exponential(_SHARPNESS * cosines) * arrays["pair_counts"].astype(np.float32)
+    return transform_rows(profiles.T, weights.T) / sum_rows(weights).astype(np.float32)
+
+
+def _sharpen_profiles(arrays: Arrays, profiles: Array) -> Array:
+    """Add to each population what the averaging takes from it, without going below a feature's lowest mean."""
+    return np.maximum(2 * profiles - _average_profiles(arrays, profiles, arrays["directions"]).T, profiles.min(axis=0))
+
+
 def _impute_values(arrays: Arrays, profiles: Array, pairs: Array, embedding: Array) -> Array:
-    """Return float32[cell, column] for the float32[population, column] `profiles`; NaN if a cell is unmatched."""
-    directions, pair_counts = _SHARPNESS * arrays["directions"].T, arrays["pair_counts"].astype(np.float32)
-    values = np.empty((profiles.shape[1], len(pairs)), np.float32).T
+    """Return float32[cell, column]; NaN if a cell is unmatched."""
+    values = np.empty((profiles.shape[1], len(pairs)), np.float32)
     for cells in list_ranges(len(pairs), _CELLS_PER_CHUNK):
-        weights = compute_exponential(transform_rows(normalize_rows(embedding[cells]), directions)) * pair_counts
-        totals = np.where(pairs[cells] < 0, np.nan, sum_rows(weights)).astype(np.float32)
-        values[cells] = transform_rows(profiles.T, weights.T).T / totals[:, None]
-    return values
+        values[:, cells] = np.where(pairs[cells] < 0, np.nan, _average_profiles(arrays, profiles, embedding[cells]))
+    return values.T
 
 
 def add_columns(
@@ -54,6 +63,7 @@ def add_columns(
             raise InputError(f"the gene set {set_name!r} has the name of an imputed gene; rename it")
         groups[set_name] = list(members)
     names = choose_column_names([*fields.gene_qualities, *groups])[len(fields.gene_qualities) :]
+    sharpened = _sharpen_profiles(arrays, arrays["profiles"].astype(np.float32))
     profiles, set_names = np.full((len(arrays["profiles"]), len(names)), np.nan, np.float32), dict(feature_sets)
     for column, (name, (group_name, members)) in enumerate(zip(names, groups.items(), strict=True)):
         found = {member: [member] if member in indices else find_features(member) for member in members}
@@ -61,7 +71,7 @@ def add_columns(
             fields.missing_set_members[name] = [member for member in members if not found[member]]
         fields.gene_qualities[name] = WITHHELD_QUALITY
         if columns := sorted({indices[matches[0]] for matches in found.values() if matches}):
-            profiles[:, column] = sum_rows(arrays["profiles"][:, columns].astype(np.float32)) / len(columns)
+            profiles[:, column] = sum_rows(sharpened[:, columns]) / len(columns)
             is_suppressed, step_count = 2 * bits[columns].sum() > len(columns), steps[columns].sum() // len(columns)
             fields.gene_qualities[name] = assess_gene(False, is_suppressed, step_count)
     for batch in list_ranges(len(names), MAX_GENE_COUNT):

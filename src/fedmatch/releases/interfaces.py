@@ -63,6 +63,11 @@ class Sender(Protocol):
     def map_pooled_features(self, function: Callable[[PooledFeatures], _Result], names: Sequence[str]) -> list[_Result]:
         """Return `function` of each gene or marker. It runs on several threads, and only its results are kept."""
 
+    def summarize_features(
+        self, key: str, summarize: Callable[[PooledFeatures], bytes], names: Sequence[str]
+    ) -> list[bytes]:
+        """Like `map_pooled_features`, but cached under `key` until the dataset is removed or loses a donor."""
+
 
 class ReceivedRelease(NamedTuple):
     request: ReleaseRequest

@@ -38,13 +38,16 @@ class Profiles(NamedTuple):
 def compute_profiles(sender: Sender, dataset: PreparedDataset, names: Sequence[str]) -> Profiles:
     """Return the profiles of the genes or markers `names`. They depend on no run and no other feature."""
     shared = SharedPopulations.read_dataset(dataset)
+    record_type = np.dtype([("means", "<f4", len(shared.sizes)), ("is_suppressed", "?"), ("predictability", "u1")])
 
-    def summarize_feature(pooled: PooledFeatures) -> Profiles:
-        means = shared.average_values(pooled.values[0])
-        return Profiles(means[:, None], pooled.is_suppressed, compute_predictabilities(pooled, shared))
+    def summarize_feature(pooled: PooledFeatures) -> bytes:
+        qualities = pooled.is_suppressed[0], compute_predictabilities(pooled, shared)[0]
+        return np.array((shared.average_values(pooled.values[0]), *qualities), record_type).tobytes()
 
-    profiles = Profiles(*map(np.hstack, zip(*sender.map_pooled_features(summarize_feature, names), strict=True)))
-    return profiles._replace(means=profiles.means * compute_level_factors(dataset, names))
+    summaries = sender.summarize_features(f"profiles {CONTENT_VERSION}", summarize_feature, names)
+    records = np.frombuffer(b"".join(summaries), record_type)
+    means = records["means"].reshape(len(names), len(shared.sizes)).T * compute_level_factors(dataset, names)
+    return Profiles(means, records["is_suppressed"], records["predictability"])
 
 
 def authorize_features(

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from unittest import mock
 
 import anndata
 import numpy as np
@@ -16,6 +17,7 @@ from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.releases.kinds import KINDS
+from fedmatch.releases.profiles import compute_profiles
 from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.migration.steps import load_migrated_layout
 from fedmatch.site.storage.catalog import list_registrations
@@ -136,6 +138,16 @@ def test_filter_stays_usable_after_an_edit_of_other_values(site):
     site.sender.freeze_filter(FILTER)
     assert site.store.are_masks_current(FILTER, fingerprint)
     assert not site.store.are_masks_current(FILTER, None)
+
+
+def test_profiles_pool_each_gene_once_and_do_not_depend_on_the_cache(site, monkeypatch):
+    dry_sender = DatasetSender(site.layout, site.registration, site.dataset, is_dry_run=True)
+    expected = compute_profiles(dry_sender, site.dataset, GENES)
+    monkeypatch.setattr(site.sender, "map_pooled_features", spy := mock.Mock(wraps=site.sender.map_pooled_features))
+    for names in (GENES[1:], GENES, GENES):
+        actual = compute_profiles(site.sender, site.dataset, names)
+    assert [call.args[1] for call in spy.call_args_list] == [list(GENES[1:]), list(GENES[:1])]
+    np.testing.assert_equal(actual, expected)
 
 
 def test_dry_run_stores_no_labels(site):

@@ -29,7 +29,6 @@ from fedmatch.datasets.preparation.pools import (
     cap_pools,
     create_totals,
     get_max_signal_ratio,
-    sum_pool_sizes,
     sum_products,
 )
 from fedmatch.datasets.preparation.workers import Workers
@@ -120,13 +119,14 @@ class Pooler:
         keys, counts, signals = (np.ascontiguousarray(array[: self.shared_count, column]) for array in totals[1:])
         largest, group_signals = keys.astype(np.float32), sum_groups(signals, np.zeros(len(signals), np.uint32), 1)[0]
         contributors = Contributors(keys, counts, signals, background, self._min_group_count, self._has_strict_floors)
-        pools = build_pools(self._neighbors, contributors)
+        is_poolable = np.count_nonzero(group_signals) >= self._min_group_count
+        pools = build_pools(self._neighbors, contributors) if is_poolable else np.full(len(keys), -1, np.int32)
         clipped_means = sums[:, 2] / self.sizes if len(bounds) else None
-        caps, sizes = cap_pools(pools, largest, keys, bounds, sums), sum_pool_sizes(pools, self.sizes)
-        means = average_pools(pools, sums[:, 0], sizes, background)
-        squares = average_pools(pools, sums[:, 1], sizes, background * background)
+        caps = cap_pools(pools, largest, keys, bounds, sums)
+        backgrounds = (background, background * background, background)[: sums.shape[1]]
+        means, squares, *clipped = average_pools(pools, sums, self.sizes, backgrounds)
         mean, square = (sum_products(item, self._shared_sizes) / self._shared_cell_count for item in (means, squares))
-        shifts = None if clipped_means is None else average_pools(pools, sums[:, 2], sizes, background) - clipped_means
+        shifts = clipped[0] - clipped_means if clipped else None
         deviation = np.sqrt(max(square - mean * mean, 0))
         return PoolMeans(means.astype(np.float32), shifts, deviation, pools, caps, group_signals)
 
@@ -136,12 +136,10 @@ class Pooler:
         assert noise and strata
         is_rescaled = self._has_strict_floors and self._shared_cell_count <= MAX_RESCALED_CELL_COUNT
 
-        sizes = sum_pool_sizes(pooled.pools, self._shared_sizes)
-
         def draw_means(draw_index: int) -> Array:
             normals = noise.draw_normals(feature, draw_index)
             additions = compute_noise(strata, stratum_sums.copy(), pooled.pools, background, normals)
-            noisy_means = means + average_pools(pooled.pools, additions, sizes, 0.0)
+            noisy_means = means + average_pools(pooled.pools, additions[:, None], self._shared_sizes, (0.0,))[0]
             noisy_means = np.maximum(noisy_means, np.minimum(means, background))
             return restore_scale(noisy_means, means, background) if is_rescaled else noisy_means
 

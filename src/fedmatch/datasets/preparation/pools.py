@@ -194,29 +194,29 @@ def build_pools(neighbors: Array, contributors: Contributors) -> Array:
 
 
 @compile_kernel
-def average_pools(pools: Array, sums: Array, sizes: Array, background: float) -> Array:
-    """Return each meta-cell's pool mean, or `background`. Meta-cells beyond `pools` get their own mean.
+def average_pools(pools: Array, sums: Array, sizes: Array, backgrounds: tuple[float, ...]) -> Array:
+    """Return float64[kind, meta-cell]: the pool's mean of each kind in `sums[meta-cell, kind]`, or else its background.
 
-    `sizes` is a result of `sum_pool_sizes`.
+    Meta-cells beyond `pools` get their own mean.
     """
-    count = len(pools)
-    pool_sums, means = np.zeros(count + 1), np.empty(len(sums))
+    count, kind_count = len(pools), len(backgrounds)
+    totals, means = np.zeros((count + 1, kind_count + 1)), np.empty((kind_count, len(sums)))
     for metacell in range(count):
-        pool_sums[min(np.uint32(pools[metacell]), np.uint32(count))] += sums[metacell]
+        pool = min(np.uint32(pools[metacell]), np.uint32(count))
+        for kind in range(kind_count):
+            totals[pool, kind] += sums[metacell, kind]
+        totals[pool, kind_count] += sizes[metacell]
+    totals[count, kind_count] = 1
+    for kind in range(kind_count):
+        totals[count, kind] = backgrounds[kind]
     for metacell in range(count):
-        means[metacell] = pool_sums[min(np.uint32(pools[metacell]), np.uint32(count))]
-    means[count:] = sums[count:]
-    for metacell in range(len(means)):
-        means[metacell] /= sizes[metacell]
-    for metacell in range(count):
-        means[metacell] = means[metacell] if pools[metacell] >= 0 else background
+        pool = min(np.uint32(pools[metacell]), np.uint32(count))
+        for kind in range(kind_count):
+            means[kind, metacell] = totals[pool, kind] / totals[pool, kind_count]
+    for metacell in range(count, len(sums)):
+        for kind in range(kind_count):
+            means[kind, metacell] = sums[metacell, kind] / sizes[metacell]
     return means
-
-
-@compile_kernel
-def sum_pool_sizes(pools: Array, sizes: Array) -> Array:
-    """Return the float64 number of cells in each meta-cell's pool. Meta-cells beyond `pools` keep their own."""
-    return average_pools(pools, sizes, np.ones(len(sizes)), 1.0)
 
 
 @compile_kernel

@@ -2,7 +2,7 @@
 
 The masks of a filter, and the donors of a dataset of format version 1, cannot be recomputed once the source has been
 edited. A replay after the loss of both disks needs them, so the node directory has a third copy. The labels of a column
-are only cached, until the source changes.
+are only cached, until the source changes, and so are the features' profiles.
 """
 
 from pathlib import Path
@@ -30,6 +30,10 @@ class _CachedColumn(msgspec.Struct, frozen=True):
     values: tuple[str, ...]
     arrays: bytes
     is_cell_column: bool = False
+
+
+class _CachedFeatures(msgspec.Struct, frozen=True):
+    summaries: dict[str, bytes]
 
 
 class _Comparison(msgspec.Struct, frozen=True):
@@ -84,6 +88,13 @@ class ColumnStore:
         arrays = column._asdict()
         cached = _CachedColumn(source_fingerprint, arrays.pop("values"), encode_arrays(arrays), self._is_cell_column)
         write_content(self._get_cache_path(name), cached)
+
+    def read_cached_features(self, key: str) -> dict[str, bytes]:
+        cached = read_content(self._files.roots[0] / self._get_name("_features", key), _CachedFeatures)
+        return cached.summaries if cached else {}
+
+    def write_cached_features(self, key: str, summaries: dict[str, bytes]) -> None:
+        write_content(self._files.roots[0] / self._get_name("_features", key), _CachedFeatures(summaries))
 
     def read_masks(self, cell_filter: CellFilter) -> tuple[Array, Array] | None:
         """Return the masks of the cells and of the meta-cells that `cell_filter` selected at its first use."""

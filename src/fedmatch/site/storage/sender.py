@@ -4,7 +4,7 @@ The reader is imported on demand, because a cached column needs none.
 """
 
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
 
 import numpy as np
@@ -113,6 +113,17 @@ class DatasetSender:
             features, rows = np.unique(find_gene_indices(source.feature_names, names), return_inverse=True)
             results = list(map_pooled_features(function, self._dataset, source, features, workers))
         return [results[row] for row in rows]
+
+    def summarize_features(
+        self, key: str, summarize: Callable[[PooledFeatures], bytes], names: Sequence[str]
+    ) -> list[bytes]:
+        summaries = self._store.read_cached_features(key)
+        if missing := [name for name in names if name not in summaries]:
+            summaries |= zip(missing, self.map_pooled_features(summarize, missing), strict=True)
+            if not self._is_dry_run:
+                with self._lock_store(), suppress(OSError):  # Without the cache, the next release repeats the work.
+                    self._store.write_cached_features(key, self._store.read_cached_features(key) | summaries)
+        return [summaries[name] for name in names]
 
     def label_column(self, column: str) -> LabelledColumn:
         """Return the labels of the imported `column`. Every refusal has the reason of `describe_refusal`."""
