@@ -5,14 +5,13 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.assignment.bidding import find_best_candidates, offer_targets, place_bids, release_violators
+from fedmatch.assignment.bidding import find_best_candidates, place_bids, release_violators
 from fedmatch.assignment.duplicates import place_joint_bids
 from fedmatch.assignment.products import BLOCK_SIZE, create_block
 from fedmatch.assignment.pruning import EXACT_SCALE
 from fedmatch.assignment.scan import Scanner, ScanSettings
 from fedmatch.assignment.state import Side, build_heaps, equalize_duals
 
-_MIN_OFFERED_DISCOUNT = 46
 _MAX_REFRESHED_BLOCKS = 16
 _MIN_RESCAN_SCALE = 12  # Scattered bidders are far from their batch's centroid, and a miss makes a bid too high.
 
@@ -63,16 +62,14 @@ class Auction:
 
     def _run_pass(self, bidders: Side, targets: Side, settings: PassSettings) -> None:
         """Let the active `bidders`, and those that they displace, bid for a limited number of rounds."""
-        has_candidates = bidders.seen_prices is not None
+        has_candidates = bidders.has_candidates
         is_first_pass = bidders is self.rows and not has_candidates
         if not (is_first_pass or bidders.sum_active_duals()):
             return
         build_heaps(bidders.state, targets.state)
-        if bidders.seen_prices is None:
+        if not has_candidates:
             hints = np.where(bidders.state.partners < 0, bidders.hints, bidders.state.partners)[bidders.entries]
             self._scan_candidates(bidders, targets, bidders.entries, hints, settings)
-        else:
-            offer_targets(bidders.state, targets.state, bidders.seen_prices, _MIN_OFFERED_DISCOUNT)
         if is_first_pass:
             release_violators(bidders.state, targets.state, bidders.entries, settings.epsilon)
         for wave in range(max(settings.wave_count, 1)):
@@ -83,7 +80,7 @@ class Auction:
             queue = bidders.find_active_entries()
             place_bids(bidders.state, targets.state, queue, settings.epsilon, settings.staleness, settings.round_count)
         equalize_duals(bidders.state, targets.state)
-        bidders.seen_prices = targets.duals.copy()
+        bidders.has_candidates = True
 
     def run_passes(self, settings: PassSettings) -> None:
         self._run_pass(self.rows, self.columns, settings)
@@ -91,7 +88,7 @@ class Auction:
 
     def discard_candidates(self) -> None:
         """Make the next passes scan all entries, and release the rows that are over epsilon from their best column."""
-        self.rows.seen_prices = self.columns.seen_prices = None
+        self.rows.has_candidates = self.columns.has_candidates = False
 
     def compute_excess(self) -> float:
         """Return what the active entries add to the gap, for each row."""

@@ -5,7 +5,7 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.assignment.products import Integer
 from fedmatch.assignment.scan import CANDIDATE_COUNT, Candidates
-from fedmatch.assignment.state import EXCLUDED_PRICE, AuctionState, get_root, sift_down
+from fedmatch.assignment.state import AuctionState, get_root, sift_down
 from fedmatch.numerics.kernels import compile_borrowing, compile_inlined, compile_kernel
 
 _SLOT_BITS = 6
@@ -47,34 +47,6 @@ def place_bids(
                     count += 1
                 if targets.labels[target] >= 0:
                     sift_down(bidders, targets, targets.labels[target], np.int64(0))
-
-
-@compile_borrowing
-def offer_targets(bidders: AuctionState, targets: AuctionState, seen_prices: Array, min_discount: int) -> None:
-    """Offer each target whose price is over `min_discount` below `seen_prices` to its own candidates."""
-    offers, bounds = targets.candidates, bidders.candidates.bounds
-    for member in range(len(seen_prices)):
-        if targets.duals[member] >= seen_prices[member] - min_discount:
-            continue
-        target = get_root(targets, member)
-        for offer in range(CANDIDATE_COUNT):
-            entry, weight = offers.targets[member, offer], offers.weights[member, offer]
-            score = weight - targets.duals[target]
-            if score <= bounds[entry]:
-                continue
-            listed, weights = bidders.candidates.targets[entry], bidders.candidates.weights[entry]
-            is_listed = False
-            for slot in range(len(listed)):
-                is_listed |= (listed[slot] == target) & (weights[slot] == weight)
-            if is_listed:
-                continue
-            worst_key = EXCLUDED_PRICE << _SLOT_BITS
-            for slot in range(CANDIDATE_COUNT):
-                worst_key = min(worst_key, (weights[slot] - targets.duals[listed[slot]]) << _SLOT_BITS | slot)
-            if score > worst_key >> _SLOT_BITS:
-                slot, score = worst_key & ((1 << _SLOT_BITS) - 1), worst_key >> _SLOT_BITS
-                listed[slot], weights[slot] = target, weight
-            bounds[entry] = max(bounds[entry], score)
 
 
 @compile_borrowing

@@ -11,6 +11,7 @@ from fedmatch.arrays import Array
 from fedmatch.assignment.products import (
     BLOCK_SIZE,
     MAX_DOT,
+    MAX_SHIFT_COUNT,
     WIDTH,
     WORD_COUNT,
     Integer,
@@ -21,7 +22,9 @@ from fedmatch.assignment.products import (
     fill_values,
     pack_blocks,
     pad_vectors,
+    raise_maxima,
     repeat_vector,
+    store_vectors,
 )
 from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing
 
@@ -185,7 +188,16 @@ def solve_densely(left: Array, right: Array, threshold: int, epsilons: tuple[int
 
 
 def find_best_dots(left: Array, right: Array) -> Array:
-    best = np.full(len(left), -MAX_DOT)
-    for start in range(0, len(right), 2048):
-        best = np.maximum(best, DotMatrix(left, right[start : start + 2048]).find_maxima(1)[0])
-    return best
+    """Return the maximum dot product of each row of `left` with the non-empty `right`. Both have up to 16 axes."""
+    blocks = pack_blocks(pad_vectors(left, len(left) + -len(left) % BLOCK_SIZE, slice(len(left))))
+    right, ring = pad_vectors(right, len(right), slice(None)), create_ring()
+    words, offsets = right.view(np.uint16), -compute_biases(right)
+    maxima, shift_count = np.full((len(blocks), BLOCK_SIZE), -MAX_DOT, np.int16), (len(right) + 1) // 2
+    selection = np.resize(np.arange(len(right), dtype=np.uint32), 2 * shift_count + WIDTH)
+    for start in range(0, shift_count, MAX_SHIFT_COUNT):
+        length = min(MAX_SHIFT_COUNT, shift_count - start)
+        for half in range(2):
+            store_vectors(ring, half, words, offsets, selection[half * shift_count + start :][: length + WIDTH])
+        for block, block_maxima in zip(blocks, maxima, strict=True):
+            raise_maxima(block, ring.values, ring.offsets, length, block_maxima)
+    return maxima.ravel()[: len(left)]

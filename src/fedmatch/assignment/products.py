@@ -34,6 +34,7 @@ class Ring(NamedTuple):
     values: Array  # int8[(word, half, position, axis in word)]
     words: Array  # The same memory as uint16.
     offsets: Array  # int16[(half, position)], added to the products.
+    scratch: Array
 
 
 class Block(NamedTuple):
@@ -49,7 +50,8 @@ def create_block(data_type: type) -> Block:
 
 def create_ring() -> Ring:
     words = allocate_aligned((WORD_COUNT * 2 * _HALF_SIZE,), np.uint16)
-    return Ring(words.view(np.int8), words, allocate_aligned((2 * _HALF_SIZE,), np.int16))
+    scratch = allocate_aligned((_HALF_SIZE * WORD_COUNT,), np.uint16)
+    return Ring(words.view(np.int8), words, allocate_aligned((2 * _HALF_SIZE,), np.int16), scratch)
 
 
 def pad_vectors(vectors: Array, row_count: int, rows: Array | slice) -> Array:
@@ -62,7 +64,11 @@ def pad_vectors(vectors: Array, row_count: int, rows: Array | slice) -> Array:
 
 def pack_blocks(vectors: Array) -> Array:
     """Return one block for each 16 axes of each 128 padded `vectors`, as uint8[block, (word, lane, axis in word)]."""
-    words = vectors.view(np.uint16).reshape(len(vectors) // BLOCK_SIZE, BLOCK_SIZE, -1).transpose(0, 2, 1)
+    words = (
+        vectors.view(np.uint16)
+        .reshape(len(vectors) // BLOCK_SIZE, BLOCK_SIZE, vectors.shape[1] // 2)
+        .transpose(0, 2, 1)
+    )
     blocks = np.bitwise_xor(words, np.uint16(WORD_BIAS), out=allocate_aligned(words.shape, np.uint16))
     return blocks.view(np.uint8).reshape(-1, DIMENSION * BLOCK_SIZE)
 
@@ -94,13 +100,29 @@ def store_vector(ring: Ring, half: Integer, position: Integer, words: Array, off
         ring.words[np.uint64(index + word * 2 * _HALF_SIZE)] = words[word]
 
 
+@compile_borrowing
+def store_vectors(ring: Ring, half: Integer, words: Array, offsets: Array, selection: Array) -> None:
+    """Store the vectors `selection` of `words` from position 0 on. Copying them first lets LLVM transpose them."""
+    ring_words, ring_offsets = ring.words[half * _HALF_SIZE :], ring.offsets[half * _HALF_SIZE :]
+    source, copies = words.reshape(-1).view(np.int64), ring.scratch.view(np.int64)
+    for position in range(len(selection)):
+        target = np.int64(selection[position])
+        first, second = source[np.uint64(2 * target)], source[np.uint64(2 * target + 1)]
+        copies[np.uint64(2 * position)], copies[np.uint64(2 * position + 1)] = first, second
+        ring_offsets[position] = offsets[np.uint64(target)]
+    for position in range(len(selection)):
+        for word in range(WORD_COUNT):
+            value = ring.scratch[np.uint64(position * WORD_COUNT + word)]
+            ring_words[np.uint64(position + word * 2 * _HALF_SIZE)] = value
+
+
 @compile_inlined
 def repeat_vector(ring: Ring, half: Integer, shift: Integer, words: Array) -> None:
     """Store `words` at all the positions that the lanes meet at `shift`."""
-    for word in range(WORD_COUNT):
-        value, start = words[word], (2 * word + half) * _HALF_SIZE + shift
-        for lane in range(WIDTH):
-            ring.words[np.uint64(start + lane)] = value
+    values = words[0], words[1], words[2], words[3], words[4], words[5], words[6], words[7]
+    for lane in range(WIDTH):  # LLVM would unroll a loop with one store instead of vectorising it.
+        for word in range(WORD_COUNT):
+            ring.words[np.uint64((2 * word + half) * _HALF_SIZE + shift + lane)] = values[word]
 
 
 @compile_inlined
@@ -144,14 +166,13 @@ def _add_dots(totals: Any, block: Array, values: Array, lane: int, position: int
 
 
 @compile_inlined
-def _hide_invariance(index: int, iteration: int, block: Array) -> int:
-    """Return `index`. LLVM would otherwise move a part of each product out of the loop, and then form no pmaddubsw."""
-    return index + iteration * (len(block) >> 32)
+def _get_zero(iteration: int) -> int:
+    """Return an offset that LLVM cannot prove constant. It forms no pmaddubsw from a loop-invariant operand."""
+    return iteration >> 32
 
 
 @compile_inlined
-def _compute_scores(block: Array, values: Array, offsets: Array, lane: int, shift: int) -> Any:
-    position, lane = shift + lane, _hide_invariance(lane, shift, block)
+def _compute_scores(block: Array, values: Array, offsets: Array, lane: int, position: int) -> Any:
     first, second = offsets[np.uint64(position)], offsets[np.uint64(position + _HALF_SIZE)]
     return _add_dots((first, first, first, first, second, second, second, second), block, values, lane, position)
 
@@ -165,8 +186,9 @@ def _raise_maximum(maxima: Array, lane: int, first: Any, second: Any) -> None:
 def raise_maxima(block: Array, values: Array, offsets: Array, shift_count: int, maxima: Array) -> None:
     """Raise each lane of `maxima` to its scores with a ring's `values` and `offsets`."""
     for shift in range(shift_count):
+        lanes = block[_get_zero(shift) :]
         for lane in range(WIDTH):
-            scores = _compute_scores(block, values, offsets, lane, shift)
+            scores = _compute_scores(lanes, values, offsets, lane, shift + lane)
             _raise_maximum(maxima, lane, scores[0], scores[4])
             _raise_maximum(maxima, lane + WIDTH, scores[1], scores[5])
             _raise_maximum(maxima, lane + 2 * WIDTH, scores[2], scores[6])
@@ -189,8 +211,10 @@ def raise_buckets(block: Array, values: Array, offsets: Array, start: int, shift
     for group in range(shift_count // BUCKET_COUNT):
         tag = np.int16(2 * (start // BUCKET_COUNT + group))
         for bucket in range(BUCKET_COUNT):
+            shift = group * BUCKET_COUNT + bucket
+            lanes = block[_get_zero(shift) :]
             for lane in range(WIDTH):
-                scores = _compute_scores(block, values, offsets, lane, group * BUCKET_COUNT + bucket)
+                scores = _compute_scores(lanes, values, offsets, lane, shift + lane)
                 index = bucket * 2 * BLOCK_SIZE + lane
                 _raise_bucket(buckets, index, scores[0], scores[4], tag)
                 _raise_bucket(buckets, index + WIDTH, scores[1], scores[5], tag)
@@ -248,9 +272,9 @@ def store_lane(block: Block, lane: int, words: Array) -> None:
 @compile_borrowing
 def compute_block_dots(blocks: Array, values: Array, bias: int, dots: Array) -> None:
     for block in range(len(blocks)):
-        lanes, output = blocks[block], dots[block * BLOCK_SIZE :]
+        lanes, factors, output = blocks[block], values[_get_zero(block) :], dots[block * BLOCK_SIZE :]
         for lane in range(BLOCK_SIZE):
-            output[lane] = _compute_lane_dot(lanes, values, bias, _hide_invariance(lane, block, values))
+            output[lane] = _compute_lane_dot(lanes, factors, bias, lane)
 
 
 @compile_inlined

@@ -44,7 +44,7 @@ def center_prices(rows: Side, columns: Side) -> Array:
 
     A bid leaves the bidder epsilon below its best alternative, which counts towards the gap.
     """
-    if columns.seen_prices is None:
+    if not (rows.has_candidates and columns.has_candidates):
         return columns.duals
     row_state, column_state = (side.state._replace(duals=side.duals.copy()) for side in (rows, columns))
     for _ in range(_SWEEP_COUNT):

@@ -26,7 +26,7 @@ from fedmatch.assignment.products import (
     raise_buckets,
     raise_maxima,
     store_lane,
-    store_vector,
+    store_vectors,
 )
 from fedmatch.assignment.pruning import (
     EXACT_SCALE,
@@ -75,12 +75,6 @@ class _Batch(NamedTuple):
     buckets: Array
 
 
-@compile_borrowing
-def _load_half(words: Array, offsets: Array, selection: Array, half: int, ring: Ring) -> None:
-    for position, target in enumerate(selection):
-        store_vector(ring, half, position, words[target], offsets[target])
-
-
 @compile_inlined
 def _score_selection(targets: BlockIndex, costs: Costs, count: int, has_buckets: bool | np.bool_, batch: _Batch) -> int:
     """Raise the buckets, or else the cutoffs, to the scores of `batch.selection[:count]`. Return the shift count."""
@@ -92,7 +86,7 @@ def _score_selection(targets: BlockIndex, costs: Costs, count: int, has_buckets:
         length = min(MAX_SHIFT_COUNT, shift_count - start)
         for half in range(2):
             first = half * shift_count + start
-            _load_half(targets.words, costs.offsets, selection[first : first + length + WIDTH], half, ring)
+            store_vectors(ring, half, targets.words, costs.offsets, selection[first : first + length + WIDTH])
         if has_buckets:
             raise_buckets(batch.block.values, ring.values, ring.offsets, start, length, batch.buckets)
         else:

@@ -10,25 +10,29 @@ from fedmatch.assignment.dense import solve_densely
 from fedmatch.assignment.pruning import EXACT_SCALE
 from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, ScanSettings
 
-_SETTINGS = PassSettings(epsilon=7, scale=4, depth=138, staleness=87, round_count=200, wave_count=1)
+_SETTINGS = PassSettings(epsilon=7, scale=4, depth=138, staleness=138, round_count=400, wave_count=1)
 _SMALL_SIDE_SIZE = 30_000  # The scale grows by this over a side's size, as its blocks widen.
-_FIRST_ROUND_COUNTS = (6, 12, 24, 48, 96)  # Short first passes keep one side's bids from shifting all prices.
+_FIRST_ROUND_COUNTS = (12, 36, 100)  # Short first passes keep one side's bids from shifting all prices.
 _FIRST_RESCAN_INDEX = 2
 _PHASE_LENGTH, _MAX_PHASE_COUNT = 12, 20
 _EPSILON_FACTOR, _MAX_FACTOR = 4, 64
 _COARSEST_SIZE = 1000
 _MAX_STRIDE = 8
-_DENSE_EPSILONS = (512, 128, 32, 7)
+_DENSE_EPSILONS = (448, 56, 7)
 _PRICE_DISCOUNT = 35  # First prices that are too high take longer to correct than those that are too low.
 
 # A phase ends at one of these values of `Auction.compute_excess`. If it ends above `_MAX_EXCESS`, it has stalled.
-_EXCESS, _COARSE_EXCESS, _MAX_EXCESS, _REPAIR_EXCESS = 17.0, 2.3, 23.0, 4.0
+_EXCESS, _COARSE_EXCESS, _MAX_EXCESS = 17.0, 2.3, 23.0
+# Both limits for each repair. The first only finds missed candidates; the others also escalate for a few bidders.
+REPAIR_EXCESSES = ((10.0, _MAX_EXCESS), (4.0, 4.0), (2.0, 4.0))
 
 
 def choose_settings(auction: Auction, repair_count: int = 0) -> PassSettings:
     """Return settings that miss fewer candidates for each repair."""
     scale = _SETTINGS.scale + _SMALL_SIDE_SIZE // len(auction.columns.entries) + 3 * repair_count
-    return _SETTINGS._replace(scale=min(scale, EXACT_SCALE - 1), staleness=_SETTINGS.staleness // 6**repair_count)
+    return _SETTINGS._replace(
+        scale=min(scale, EXACT_SCALE - 1), staleness=_SETTINGS.staleness // 6 ** max(repair_count - 1, 0)
+    )
 
 
 def _run_phase(auction: Auction, settings: PassSettings, excess: float, first_index: int) -> None:
@@ -95,7 +99,7 @@ def solve_approximately(auction: Auction) -> None:
 
 def repair_auction(auction: Auction, repair_count: int) -> None:
     auction.discard_candidates()
-    _run_phases(auction, choose_settings(auction, repair_count), _REPAIR_EXCESS / repair_count, _REPAIR_EXCESS)
+    _run_phases(auction, choose_settings(auction, repair_count), *REPAIR_EXCESSES[repair_count - 1])
 
 
 def finish_exactly(auction: Auction) -> None:

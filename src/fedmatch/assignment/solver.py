@@ -18,7 +18,6 @@ UNIT = VECTOR_NORM**2  # The dot product of a correlation of 1.
 GAP_TOLERANCE = 1e-3
 MAX_SIZE = 1_000_000
 _EXTRA_PASS_COUNT, _EXTRA_ROUND_COUNT = 40, 100
-_MAX_REPAIRS = 2
 _FULL_MATCHING_MARGIN = UNIT // 64
 
 
@@ -92,7 +91,7 @@ def _certify_matching(auction: Auction, prices: Array, threshold: int) -> Assign
 
 def _run_until_certified(auction: Auction, threshold: int) -> Assignment:
     schedule.solve_approximately(auction)
-    for repair_count in range(_MAX_REPAIRS + 1):
+    for repair_count in range(len(schedule.REPAIR_EXCESSES) + 1):
         if repair_count:
             schedule.repair_auction(auction, repair_count)
         result = _certify_matching(auction, center_prices(auction.rows, auction.columns), threshold)
@@ -135,5 +134,7 @@ def solve_assignment(left: Array, right: Array, threshold: int) -> Assignment:
         entry_indices = np.empty(len(side.duals), np.int32)
         entry_indices[side.entries] = ordered_indices = indices[index][side.order]
         pairs[index], duals[index][ordered_indices] = entry_indices[entries], side_duals
-    by_row = np.argsort(pairs[0])
+    positions = np.full(len(left), -1)
+    positions[pairs[0]] = np.arange(len(pairs[0]))
+    by_row = positions[positions >= 0]
     return Assignment(pairs[0][by_row], pairs[1][by_row], result.dots[by_row], duals[0], duals[1], result.mean_gap)

@@ -31,29 +31,31 @@ class AuctionState(NamedTuple):
 
 
 @compile_kernel
-def _hash_vectors(words: Array, entries: Array) -> Array:
-    hashes = np.zeros(len(entries), np.uint64)
+def _find_frequent_entries(words: Array, entries: Array) -> Array:
+    """Return those `entries` whose hash bucket has as many vectors as a class needs."""
+    buckets, counts = np.empty(len(entries), np.uint32), np.zeros(4 * len(entries), np.uint8)
     for position, entry in enumerate(entries):
         value = np.uint64(0)
         for word in words[entry]:
             mixed = (value ^ word) * np.uint64(_HASH_MULTIPLIER)
             value = mixed ^ (mixed >> np.uint64(32))
-        hashes[position] = value
-    return hashes
+        buckets[position] = bucket = (value >> np.uint64(32)) * np.uint64(len(counts)) >> np.uint64(32)
+        counts[bucket] = min(counts[bucket] + 1, _MIN_CLASS_SIZE)
+    frequent, count = np.empty(len(entries) + 1, np.int32), 0
+    for position, entry in enumerate(entries):
+        frequent[count] = entry
+        count += counts[buckets[position]] == _MIN_CLASS_SIZE
+    return frequent[:count]
 
 
 def find_classes(words: Array, entries: Array) -> tuple[Array, Array, Array]:
     """Return the `labels`, `members` and `offsets` of the large groups of `entries` with equal `words`."""
-    hashes = _hash_vectors(words.view(np.uint64), entries)
-    ordered = np.sort(hashes)
-    frequent = ordered[_MIN_CLASS_SIZE - 1 :][ordered[_MIN_CLASS_SIZE - 1 :] == ordered[: 1 - _MIN_CLASS_SIZE]]
-    labels = np.full(len(words), -1, np.int32)
-    if len(frequent) == 0:
-        return labels, entries[:0], np.zeros(1, np.int64)
-    members = entries[np.isin(hashes, frequent)]
-    _, member_labels, sizes = np.unique(words[members], axis=0, return_inverse=True, return_counts=True)
-    labels[members] = member_labels
-    return labels, members[np.argsort(member_labels, kind="stable")], np.append(0, np.cumsum(sizes))
+    labels, members = np.full(len(words), -1, np.int32), _find_frequent_entries(words.view(np.uint64), entries)
+    _, groups, sizes = np.unique(words[members].view("V16").ravel(), return_inverse=True, return_counts=True)
+    is_class = sizes >= _MIN_CLASS_SIZE
+    members, groups = members[is_class[groups]], groups[is_class[groups]]
+    labels[members] = (np.cumsum(is_class) - 1)[groups]
+    return labels, members[np.argsort(groups, kind="stable")], np.append(0, np.cumsum(sizes[is_class]))
 
 
 @compile_inlined
@@ -129,7 +131,7 @@ class Side:
         partners = np.full(size, -1, np.int32)
         self.state = AuctionState(self.duals, partners, create_candidates(size), labels, members, offsets)
         self.hints = partners.copy()  # For the first scan of an unmatched entry.
-        self.seen_prices: Array | None = None  # The other side's duals that the candidates account for.
+        self.has_candidates = False
 
     def get_prices(self) -> Array:
         """Return the duals, with every member of a class but its root excluded."""

@@ -1,9 +1,11 @@
 """Operations on rows of vectors. They replace numpy's reductions, whose order differs between its versions."""
 
+from typing import Any
+
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.numerics.kernels import compile_borrowing, compile_kernel
+from fedmatch.numerics.kernels import compile_borrowing, compile_inlined, compile_kernel
 
 MIN_SCALE = 1e-12
 
@@ -85,13 +87,44 @@ def normalize_rows(values: Array) -> Array:
     return divide_safely(values, compute_norms(values)[:, None])
 
 
+@compile_inlined
+def _get_four(values: Array, start: int, stride: Any) -> Any:
+    first, second = values[np.uint64(start)], values[np.uint64(start + stride)]
+    return first, second, values[np.uint64(start + 2 * stride)], values[np.uint64(start + 3 * stride)]
+
+
+@compile_inlined
+def _add_four(total: Any, left: Any, right: Any) -> Any:
+    return total + ((left[0] * right[0] + left[1] * right[1]) + (left[2] * right[2] + left[3] * right[3]))
+
+
+@compile_inlined
+def _add_tiles(left: Array, right: Array, product: Array, row_count: int, inner_count: int, width: int) -> None:
+    """Add the whole tiles of two rows and eight terms. The arrays are flat, which saves most alias checks."""
+    one = np.int64(1)
+    for row in range(0, row_count - 1, 2):
+        for inner in range(0, inner_count - 7, 8):
+            start = row * inner_count + inner
+            upper = _get_four(left, start, one), _get_four(left, start + 4, one)
+            lower = _get_four(left, start + inner_count, one), _get_four(left, start + inner_count + 4, one)
+            for column in range(width):
+                first = _get_four(right, inner * width + column, width)
+                second = _get_four(right, (inner + 4) * width + column, width)
+                above, below = np.uint64(row * width + column), np.uint64((row + 1) * width + column)
+                product[above], product[below] = (
+                    _add_four(_add_four(product[above], upper[0], first), upper[1], second),
+                    _add_four(_add_four(product[below], lower[0], first), lower[1], second),
+                )
+
+
 @compile_borrowing
 def add_product(left: Array, right: Array, product: Array) -> None:
     """Add `left @ right` to `product`; all are C-ordered float32. Four terms at a time save loads and stores."""
-    inner_count = len(right)
+    inner_count, width = right.shape
+    _add_tiles(left.reshape(-1), right.reshape(-1), product.reshape(-1), len(left), inner_count, width)
     for row in range(len(left)):
-        target = product[row]
-        for inner in range(0, inner_count - 3, 4):
+        target, start = product[row], inner_count - inner_count % 8 if row < len(left) - len(left) % 2 else 0
+        for inner in range(start, inner_count - 3, 4):
             a, b, c, d = left[row, inner], left[row, inner + 1], left[row, inner + 2], left[row, inner + 3]
             first, second, third, fourth = right[inner], right[inner + 1], right[inner + 2], right[inner + 3]
             for column in range(len(target)):

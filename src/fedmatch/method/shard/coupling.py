@@ -60,8 +60,9 @@ def _draw_copies(sample: Sample, count: int, seed: list[int]) -> tuple[Array, Ar
     """Return the row, the encoded vector and the capacity bias of each of `count` copies."""
     uniform, dimension = draw_uniform(seed, count + 1), sample.vectors.shape[1]
     rows = draw_sample(sample.masses, count, float(uniform[-1]))
-    ranks = np.arange(count) - np.searchsorted(rows, rows)
-    levels = np.maximum((ranks + uniform[:-1]) / np.bincount(rows)[rows], _MIN_LEVEL)
+    counts = np.bincount(rows)
+    ranks = np.arange(count) - (np.cumsum(counts) - counts)[rows]
+    levels = np.maximum((ranks + uniform[:-1]) / counts[rows], _MIN_LEVEL)
     random_bytes = np.random.PCG64([*seed, 1]).random_raw(count * dimension // 8 + 1).view(np.int8)
     step = np.float32(METHOD.jitter * math.sqrt(12 / dimension) / 256)
     copies = _encode_copies(freeze_array(sample.vectors, np.float32), rows, random_bytes, step)

@@ -1,5 +1,6 @@
 """An early round at the lead: the assignment of two samples, and the agreement of each link over its pairs."""
 
+import functools
 import math
 
 import numpy as np
@@ -24,39 +25,68 @@ from fedmatch.method.wire import (
     encode_values,
 )
 from fedmatch.numerics.embedding import DIMENSION_COUNT
-from fedmatch.numerics.vectors import compute_mean, compute_row_dots, correlate_columns, normalize_rows, transform_rows
+from fedmatch.numerics.kernels import compile_borrowing
+from fedmatch.numerics.vectors import (
+    compute_mean,
+    compute_norms,
+    compute_row_dots,
+    correlate_columns,
+    divide_safely,
+    normalize_rows,
+    transform_rows,
+)
 from fedmatch.protocol.spec import Parameters
 
 
+@functools.cache
+def _get_lineage_directions() -> Array:
+    return np.ascontiguousarray(normalize_rows(unpack_masks(np.arange(FULL_MASK + 1)).astype(np.float32)))
+
+
+@compile_borrowing
+def _store_part(values: Array, factors: Array, start: int, vectors: Array) -> None:
+    for row in range(len(vectors)):
+        source, target, factor = values[row], vectors[row, start:], factors[row]
+        for column in range(len(source)):
+            target[column] = source[column] * factor
+
+
+def _join_parts(parts: list[tuple[Array, Array | float, float]]) -> Array:
+    """Each part has rows, their norms, and its share of a dot product."""
+    start, vectors = 0, np.empty((len(parts[0][0]), sum(part[0].shape[1] for part in parts)), np.float32)
+    for values, norms, share in parts:
+        factors = divide_safely(np.full(len(values), math.sqrt(share), np.float32), np.asarray(norms, np.float32))
+        _store_part(values, factors, start, vectors)
+        start += values.shape[1]
+    return vectors
+
+
 def _compute_vectors(summaries: list[Arrays], links: list[Array], scores: list[Array], round_index: int) -> list[Array]:
-    """Return each side's vectors: the links and, after round 0, the joint embedding beside them."""
-    if round_index == 0:
-        selected = select_links(links[0].max(axis=0) * links[1].max(axis=0), METHOD.max_link_count)
-        return [compute_first_directions(values[:, selected]) for values in links]
-    agreement = decode_values(summaries[0]["link_agreement"], FRACTION_SCALE)
+    """Return each side's unit vectors, which join the embedding, the links and the permitted lineages.
+
+    Round 0 has no embedding, and the masks are zero in a run that does not use lineages.
+    """
+    masks = [get_masks(summary, "lineages", len(summary["masses"])) for summary in summaries]
+    lineage_share = METHOD.lineage_share * all(values.any() for values in masks)
     progress = round_index / FINAL_ROUND_INDEX
     link_share = METHOD.first_link_share + (METHOD.last_link_share - METHOD.first_link_share) * progress
-    return [
-        np.hstack(
-            [
-                math.sqrt(1 - link_share) * normalize_rows(side_scores * summary["weights"].astype(np.float32)),
-                math.sqrt(link_share) * compute_weighted_directions(values, agreement),
+    vectors = []
+    for side, summary in enumerate(summaries):
+        parts: list[tuple[Array, Array | float, float]]
+        if round_index:
+            weighted = scores[side] * summary["weights"].astype(np.float32)
+            agreement = decode_values(summaries[0]["link_agreement"], FRACTION_SCALE)
+            parts = [
+                (weighted, compute_norms(weighted), (1 - lineage_share) * (1 - link_share)),
+                (compute_weighted_directions(links[side], agreement), 1, (1 - lineage_share) * link_share),
             ]
-        )
-        for summary, values, side_scores in zip(summaries, links, scores, strict=True)
-    ]
-
-
-def _append_lineages(vectors: list[Array], summaries: list[Arrays]) -> list[Array]:
-    """Add each row's permitted lineages as a unit vector. The masks are zero in a run that does not use lineages."""
-    masks = [get_masks(summary, "lineages", len(summary["masses"])) for summary in summaries]
-    if not all(values.any() for values in masks):
-        return vectors
-    directions = normalize_rows(unpack_masks(np.arange(FULL_MASK + 1)).astype(np.float32))
-    return [
-        np.hstack([math.sqrt(1 - METHOD.lineage_share) * rows, math.sqrt(METHOD.lineage_share) * directions[values]])
-        for rows, values in zip(vectors, masks, strict=True)
-    ]
+        else:
+            selected = select_links(links[0].max(axis=0) * links[1].max(axis=0), METHOD.max_link_count)
+            parts = [(compute_first_directions(links[side].take(selected, axis=1)), 1, 1 - lineage_share)]
+        if lineage_share:
+            parts.append((_get_lineage_directions().take(masks[side], axis=0), 1, lineage_share))
+        vectors.append(_join_parts(parts))
+    return vectors
 
 
 def _forward_scores(summaries: list[Arrays], paired_scores: list[Array], assignments: list[Arrays]) -> None:
@@ -70,19 +100,23 @@ def _forward_scores(summaries: list[Arrays], paired_scores: list[Array], assignm
 def match_samples(summaries: list[Arrays], parameters: Parameters, round_index: int) -> Matching:
     links = decode_both(summaries, "links", LINK_SCALE)
     scores = [unpack_rows(summary, "score", DIMENSION_COUNT) / SCORE_SCALE for summary in summaries if round_index]
-    vectors = _append_lineages(_compute_vectors(summaries, links, scores, round_index), summaries)
+    vectors = _compute_vectors(summaries, links, scores, round_index)
     samples = [Sample(values, summary["masses"]) for values, summary in zip(vectors, summaries, strict=True)]
     rows, mean_gap = couple_samples(samples, parameters, round_index)
-    agreement = correlate_columns(links[0][rows[0]], links[1][rows[1]])
+
+    def select_pairs(arrays: list[Array]) -> list[Array]:
+        return [values.take(side_rows, axis=0) for values, side_rows in zip(arrays, rows, strict=True)]
+
+    agreement = correlate_columns(*select_pairs(links))
     metrics: Metrics = {
         "metacell_counts": [len(values) for values in links],
         "certified_gap": [mean_gap],
-        "mean_correlation": [compute_mean(compute_row_dots(vectors[0][rows[0]], vectors[1][rows[1]]))],
+        "mean_correlation": [compute_mean(compute_row_dots(*select_pairs(vectors)))],
         "mean_link_agreement": [compute_mean(agreement)],
         "link_agreement": agreement,
     }
     # A site's pivots are its distinct paired rows, in ascending order; its scores are sent in that order.
-    pair_pivots = [np.unique(side_rows, return_inverse=True)[1] for side_rows in rows]
+    pair_pivots = [np.cumsum(np.bincount(side_rows) > 0)[side_rows] - 1 for side_rows in rows]
     pivot_count = min(int(pivots.max(initial=-1)) + 1 for pivots in pair_pivots)
     assignments = [
         {
@@ -95,5 +129,5 @@ def match_samples(summaries: list[Arrays], parameters: Parameters, round_index: 
         for assignment, pivots in zip(assignments, pair_pivots[::-1], strict=True):
             assignment["partner_pivots"] = encode_indices(pivots, len(pivots))
     if round_index and pivot_count:
-        _forward_scores(summaries, [scores[own][rows[own]] for own in range(2)], assignments)
+        _forward_scores(summaries, select_pairs(scores), assignments)
     return Matching(assignments, pivot_count, pivot_count, metrics)

@@ -4,6 +4,7 @@ import numpy as np
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.assignment.dense import find_best_dots
+from fedmatch.assignment.products import DIMENSION, compute_dot
 from fedmatch.assignment.solver import UNIT, VECTOR_NORM, Assignment, solve_assignment
 from fedmatch.errors import InputError
 from fedmatch.lineages.names import FULL_MASK, encode_lineages
@@ -24,11 +25,10 @@ from fedmatch.method.shard.overlap import find_rare_lineages
 from fedmatch.method.shard.selection import measure_offers
 from fedmatch.method.wire import FRACTION_SCALE, decode_values, encode_indices, encode_values
 from fedmatch.numerics.elementary import compute_sigmoid
-from fedmatch.numerics.vectors import compute_mean, normalize_rows
+from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.vectors import compute_mean
 from fedmatch.protocol.spec import SIDES, Side
 
-_DIMENSION = 16
-"""Cells choose among the pairs with all components, so the assignment needs only the leading ones."""
 _THRESHOLD_SAMPLE_SIZE = 256
 _THRESHOLD_FACTOR = 15
 """A pair may be this many times as distant as the median best pair. Only paired meta-cells can be chosen by cells."""
@@ -37,12 +37,22 @@ _REPORTED_LINK_COUNT = 3
 _DOUBT_WIDTH = 0.05
 
 
+@compile_kernel
+def _normalize_vectors(values: Array) -> Array:
+    vectors = np.empty((len(values), DIMENSION), np.int8)
+    for row in range(len(values)):
+        factor = np.float32(VECTOR_NORM) / np.sqrt(np.float32(max(compute_dot(values[row], values[row]), 1)))
+        for axis in range(DIMENSION):
+            vectors[row, axis] = np.int32(np.rint(np.float32(values[row, axis]) * factor))
+    return vectors
+
+
 def _assign_rows(protein: Array, rna: Array) -> Assignment:
-    """Pair the nonzero rows of two int8 embeddings."""
-    protein, rna = (
-        encode_values(normalize_rows(values.astype(np.float32)), VECTOR_NORM, np.int8) for values in (protein, rna)
+    """Pair the nonzero rows of two int8 embeddings, by their leading axes. Cells choose among the pairs with all."""
+    protein, rna = _normalize_vectors(protein), _normalize_vectors(rna)
+    best_dots = find_best_dots(
+        protein[np.flatnonzero(np.bitwise_or(*protein.view(np.int64).T))[:_THRESHOLD_SAMPLE_SIZE]], rna
     )
-    best_dots = find_best_dots(protein[protein.any(axis=1)][:_THRESHOLD_SAMPLE_SIZE], rna)
     median_dot = float(np.median(best_dots)) if len(best_dots) else 0.0
     threshold = round(max(0.0, UNIT - _THRESHOLD_FACTOR * max(UNIT - median_dot, 0.01 * UNIT)))
     return solve_assignment(protein, rna, threshold)
@@ -91,7 +101,7 @@ def match_all_metacells(summaries: list[Arrays], overlap: Overlap) -> Matching:
         masks, is_selected = summary["lineages"], summary["direction_peaks"] > 0
         supports.append(estimate_support(own, partner, agreement, overlap.is_declared and bool(masks.any())))
         is_matched.append((supports[-1] >= METHOD.min_support) & find_selected_partners(own, partner, agreement))
-        vectors.append(directions[index][:, :_DIMENSION] * is_matched[-1][summary["populations"], None])
+        vectors.append(directions[index] * is_matched[-1][summary["populations"], None])
         selected = summary["populations"][is_selected]
         is_supported = supports[-1][selected] >= METHOD.min_support
         metrics[f"{side}_unmatched_counts"] = [

@@ -60,12 +60,20 @@ class _Side(NamedTuple):
     """Of the links after centring and partial scaling."""
 
 
-def _describe_side(shares: Array, links: Array) -> _Side:
-    weights = np.sqrt(shares) / (compute_mean(np.sqrt(shares)) * len(shares))
-    centered = links - transform_rows(weights[None], links)
+def _describe_sides(shares: Array, links: Array) -> list[_Side]:
+    """Return a side for each variant in `links`, a float32[population, variant, link]."""
+    weights = (np.sqrt(shares) / (compute_mean(np.sqrt(shares)) * len(shares))).astype(np.float32)
+    columns = links.reshape(len(links), -1)
+    centered = columns - transform_rows(weights[None], columns)
     standardized = centered * compute_power(transform_rows(weights[None], np.square(centered)) + 1e-6, -0.35)
-    directions = (compute_directions(values, _CENTERING, _NORM_FLOOR).T for values in (centered, standardized))
-    return _Side(*(np.array(values, np.float32, order="C") for values in (links.T, weights, *directions)))
+    rows = (values.reshape(-1, links.shape[2]) for values in (centered, standardized))
+    directions = (compute_directions(values, _CENTERING, _NORM_FLOOR) for values in rows)
+    arrays = (values.reshape(links.shape).transpose(1, 2, 0).copy() for values in (links, *directions))
+    return [_Side(values, weights, *variant) for values, *variant in zip(*arrays, strict=True)]
+
+
+def _describe_side(shares: Array, links: Array) -> _Side:
+    return _describe_sides(shares, links[:, None])[0]
 
 
 @compile_kernel
@@ -163,7 +171,15 @@ def _weigh_links(centered: Array, deviations: Array, correlations: Array) -> Non
 
 @compile_kernel
 def _compare_columns(left: Array, right: Array) -> Array:
-    return _multiply(np.ascontiguousarray(left.T), right)
+    """Return `left.T @ right`. Zeros fill the product's last tile."""
+    size = len(left) + -len(left) % 8
+    rows, columns = np.zeros((left.shape[1], size), np.float32), np.zeros((size, right.shape[1]), np.float32)
+    for link in range(len(left)):
+        for column in range(len(rows)):
+            rows[column, link] = left[link, column]
+        for column in range(right.shape[1]):
+            columns[link, column] = right[link, column]
+    return _multiply(rows, columns)
 
 
 @compile_kernel
@@ -212,11 +228,17 @@ def _standardize(values: Array) -> Array:
     return divide_safely(values - average_columns(values), compute_deviations(values))
 
 
+@compile_kernel
 def _measure_covariation(side: _Side) -> float:
     """Return a value that grows as fewer directions explain the variation of the links over the populations."""
-    centered = side.standard_directions - transform_rows(side.standard_directions, side.weights[:, None])
-    covariance = transform_rows(centered * side.weights, centered.T)
-    return compute_mean(np.square(covariance / max(compute_mean(covariance.diagonal()), 1e-9)).ravel())
+    centered = _center_links(side.standard_directions, side.weights)[0]
+    covariance = _multiply(centered * side.weights, np.ascontiguousarray(centered.T))
+    trace = square_sum = 0.0
+    for link, values in enumerate(covariance):
+        trace += values[link]
+        for value in values:
+            square_sum += value * value
+    return square_sum / max(trace * trace, 1e-18)
 
 
 def _measure_structure(shares: list[Array], links: list[Array]) -> float:
@@ -231,8 +253,9 @@ def _measure_structure(shares: list[Array], links: list[Array]) -> float:
         shuffles = _draw_permutations(1, _SHUFFLE_COUNT, *values.shape)
         sides = list(map(_describe_side, shares, links))
         statistics = np.empty((len(shuffles), len(_STRUCTURE_WEIGHTS)), np.float32)
-        for rows, output in zip(shuffles, statistics, strict=True):
-            sides[side] = _describe_side(shares[side], np.take_along_axis(values, rows, axis=0))
+        variants = _describe_sides(shares[side], values[shuffles.transpose(1, 0, 2), order])
+        for variant, output in zip(variants, statistics, strict=True):
+            sides[side] = variant
             _score_permutation(sides[0], sides[1], order, output)
             output[-1] = _measure_covariation(sides[side])
         null = statistics[1:]
