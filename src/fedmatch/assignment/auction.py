@@ -9,7 +9,7 @@ from fedmatch.assignment.bidding import find_best_candidates, place_bids, releas
 from fedmatch.assignment.duplicates import place_joint_bids
 from fedmatch.assignment.products import BLOCK_SIZE, create_block
 from fedmatch.assignment.pruning import EXACT_SCALE
-from fedmatch.assignment.scan import Scanner, ScanSettings
+from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, ScanSettings
 from fedmatch.assignment.state import Side, build_heaps, equalize_duals
 
 _MAX_REFRESHED_BLOCKS = 16
@@ -41,20 +41,22 @@ class Auction:
             targets.get_prices(), scan_settings, entries, hints, bidders.state.candidates
         )
 
-    def _refresh_active_entries(self, bidders: Side, targets: Side, settings: PassSettings) -> None:
-        """Rescan the active `bidders`. Those with a class, and all in an exact pass, bid on all targets instead."""
-        entries, state = bidders.find_active_entries(), bidders.state
-        labels = state.labels[entries]
-        roots, entries = state.members[state.offsets[np.unique(labels[labels >= 0])]], entries[labels < 0]
-        if settings.scale == EXACT_SCALE:
-            roots, entries = np.append(roots, entries), entries[:0]
+    def _bid_jointly(self, bidders: Side, targets: Side, roots: Array, settings: PassSettings) -> None:
         if len(roots):
             indexes, block = (bidders.index, targets.index), create_block(np.int8)
-            place_joint_bids(state, targets.state, roots, *indexes, block, self.threshold, settings.epsilon)
+            place_joint_bids(bidders.state, targets.state, roots, *indexes, block, self.threshold, settings.epsilon)
+
+    def _refresh_active_entries(self, bidders: Side, targets: Side, settings: PassSettings) -> None:
+        """Rescan the active `bidders`. Those with a class, and all in an exact pass, bid on all targets instead."""
+        entries = bidders.find_active_entries()
+        roots, entries = bidders.find_roots(entries, 0), entries[bidders.state.labels[entries] < 0]
+        if settings.scale == EXACT_SCALE:
+            roots, entries = np.append(roots, entries), entries[:0]
+        self._bid_jointly(bidders, targets, roots, settings)
         # A block costs no more than one of its entries, and it holds the bidders that this entry will displace.
         has_active_entry = np.bincount(entries // BLOCK_SIZE, minlength=len(bidders.index.blocks)) > 0
         if np.count_nonzero(has_active_entry) <= _MAX_REFRESHED_BLOCKS:
-            entries = bidders.entries[has_active_entry[bidders.entries // BLOCK_SIZE]]
+            entries = bidders.single_entries[has_active_entry[bidders.single_entries // BLOCK_SIZE]]
         hints = find_best_candidates(bidders.state, targets.duals, entries)
         self._scan_candidates(
             bidders, targets, entries, hints, settings._replace(scale=max(settings.scale, _MIN_RESCAN_SCALE))
@@ -72,6 +74,10 @@ class Auction:
             self._scan_candidates(bidders, targets, bidders.entries, hints, settings)
         if is_first_pass:
             release_violators(bidders.state, targets.state, bidders.entries, settings.epsilon)
+        if not has_candidates and len(bidders.state.members):  # These classes would exhaust their candidates.
+            self._bid_jointly(
+                bidders, targets, bidders.find_roots(bidders.find_active_entries(), CANDIDATE_COUNT), settings
+            )
         for wave in range(max(settings.wave_count, 1)):
             if not bidders.sum_active_duals():
                 break

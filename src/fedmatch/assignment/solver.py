@@ -18,6 +18,7 @@ UNIT = VECTOR_NORM**2  # The dot product of a correlation of 1.
 GAP_TOLERANCE = 1e-3
 MAX_SIZE = 1_000_000
 _EXTRA_PASS_COUNT, _EXTRA_ROUND_COUNT = 40, 100
+_MAX_STALLED_PASS_COUNT = 4
 _FULL_MATCHING_MARGIN = UNIT // 64
 
 
@@ -76,12 +77,16 @@ def _certify_matching(auction: Auction, prices: Array, threshold: int) -> Assign
     rows, columns = auction.rows, auction.columns
     row_duals = auction.compute_feasible_duals(prices).astype(np.int64) + auction.threshold - threshold
     column_duals = prices[columns.entries].astype(np.int64)
+    gaps: list[float] = []
     for _ in range(_EXTRA_PASS_COUNT):
         partners = complete_matching(rows, columns, auction.threshold)
         row_entries = np.flatnonzero(partners >= 0).astype(np.int32)
         dots = compute_pair_dots(rows.index.vectors, columns.index.vectors, row_entries, partners[row_entries])
         gap = int(row_duals.sum()) + int(column_duals.sum()) - int(dots.sum()) + threshold * len(dots)
         mean_gap = gap / (UNIT * len(row_duals))
+        gaps.append(mean_gap)
+        if len(gaps) - gaps.index(min(gaps)) > _MAX_STALLED_PASS_COUNT:
+            break
         unmatched_sum = int(row_duals[rows.get_partners() < 0].sum()) + columns.sum_active_duals()
         if not (0 < mean_gap - GAP_TOLERANCE < unmatched_sum / (UNIT * len(row_duals)) and auction.compute_excess()):
             break

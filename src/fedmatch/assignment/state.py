@@ -124,6 +124,7 @@ class Side:
     def __init__(self, vectors: Array) -> None:
         self.index, self.entries, self.order = build_index(vectors)  # Entry `entries[i]` is the vector `order[i]`.
         labels, members, offsets = find_classes(self.index.words, self.entries)
+        self.single_entries = self.entries[labels[self.entries] < 0]
         self._copies = np.delete(members, offsets[:-1])
         size = len(self.index.words)
         self.duals = np.full(size, EXCLUDED_PRICE, np.int16)
@@ -150,6 +151,12 @@ class Side:
     def find_active_entries(self) -> Array:
         """Return the unmatched entries with a positive dual, which have to bid."""
         return _find_active_entries(self.duals, self.state.partners, self.entries)
+
+    def find_roots(self, entries: Array, min_size: int) -> Array:
+        """Return the first member of each class of `entries` that has at least `min_size` members."""
+        labels, offsets = self.state.labels[entries], self.state.offsets
+        labels = np.unique(labels[labels >= 0])
+        return self.state.members[offsets[labels[offsets[labels + 1] - offsets[labels] >= min_size]]]
 
     def sum_active_duals(self) -> int:
         return _sum_active_duals(self.duals, self.state.partners)
