@@ -101,7 +101,10 @@ def score_pair(arguments, item):
     links, records = resolve_links(*features, truth.get_links(sites["rna"].scenario)).links, []
     for run_seed in range(arguments.runs):
         results = match_datasets(
-            datasets, Spec(*(datasets[side].digest for side in SIDES), links, Parameters(seed=run_seed))
+            datasets,
+            Spec(
+                *(datasets[side].digest for side in SIDES), links, Parameters(seed=run_seed, accept_inconclusive=True)
+            ),
         )
         if isinstance(results, str):
             print("failed:", *item, results[:200])
