@@ -49,7 +49,9 @@ class _Group:
         _, donor_offsets, group_offsets, whitening, self._landmarks = targets.embedding
         self._metacells = np.flatnonzero(targets.metacell_groups == group).astype(np.int32)
         self.offsets = group_offsets[group] if group >= 0 else np.zeros_like(donor_offsets)
-        self._point_offsets = whiten_components(self.offsets, whitening).astype(np.float64)
+        self._point_offsets = whiten_components(
+            np.rint(self.offsets.clip(-32767, 32767)).astype(np.int16), whitening
+        ).astype(np.float64)
         self._keys = whiten_components(targets.centroids[self._metacells], whitening)
         keys = targets.denoised_centroids[self._metacells] if self._landmarks else self._keys
         self._index = KeyIndex(keys, isqrt(_LISTING_COUNT * len(keys)), _LISTING_COUNT)

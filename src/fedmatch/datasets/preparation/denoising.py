@@ -17,9 +17,8 @@ from fedmatch.datasets.preparation.graph import (
 from fedmatch.datasets.preparation.nearest import KeyIndex, measure_distances
 from fedmatch.datasets.preparation.partition import compute_centroids, partition_cells
 from fedmatch.datasets.preparation.workers import Workers
-from fedmatch.numerics.kernels import compile_borrowing
+from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_kernel
 from fedmatch.numerics.linear_algebra import decompose_symmetric, multiply_matrices
-from fedmatch.numerics.vectors import transform_rows
 
 _POINT_WIDTH = 48
 """Components are padded or truncated to this multiple of the SIMD width."""
@@ -33,7 +32,7 @@ _NEAREST_LANDMARK_COUNT = 6
 _SEARCHED_TILE_COUNT = 12
 _MAX_OUTLIER_CANDIDATES, _OUTLIER_SHARE, _OUTLIERS_PER_LANDMARK = 500_000, 0.02, 20
 _CENTER_COUNT, _LISTING_COUNT = 112, 8
-_CELLS_PER_CHUNK, _CELLS_PER_PRODUCT = 8192, 2048
+_CELLS_PER_CHUNK = 8192
 _STAGE = "Denoising"
 
 
@@ -154,12 +153,37 @@ class Landmarks:
         _move_to_targets(points, nearest, self._targets)
 
 
+@compile_kernel
+def _whiten_rows(components: Array, whitening: Array, points: Array) -> None:
+    """It has the operation order of `transform_rows`. The constant width keeps the sums in registers."""
+    sums, count = np.empty(_POINT_WIDTH, np.float32), len(whitening)
+    for row in range(len(points)):
+        for column in range(_POINT_WIDTH):
+            sums[column] = 0
+        for group in range(np.uint64(count // 4)):
+            i, j, k, m = 4 * group, 4 * group + 1, 4 * group + 2, 4 * group + 3
+            a, b = np.float32(components[row, i]), np.float32(components[row, j])
+            c, d = np.float32(components[row, k]), np.float32(components[row, m])
+            for column in range(_POINT_WIDTH):
+                sums[column] += (a * whitening[i, column] + b * whitening[j, column]) + (
+                    c * whitening[k, column] + d * whitening[m, column]
+                )
+        for inner in range(count - count % 4, count):
+            a = np.float32(components[row, inner])
+            for column in range(_POINT_WIDTH):
+                sums[column] += a * whitening[inner, column]
+        for column in range(_POINT_WIDTH):
+            points[row, column] = np.int32(np.rint(min(max(sums[column], np.float32(-32767)), np.float32(32767))))
+
+
 def whiten_components(components: Array, whitening: Array) -> Array:
-    """Return int16 coordinates, `_POINT_WIDTH` wide."""
-    points = np.zeros((len(components), _POINT_WIDTH), np.int16)
-    for rows in split_range(len(points), _CELLS_PER_PRODUCT):
-        whitened = transform_rows(components[rows, :_POINT_WIDTH], whitening)
-        points[rows, : len(whitening)] = np.rint(np.clip(whitened, -32767, 32767, out=whitened), out=whitened)
+    """Return int16 coordinates, `_POINT_WIDTH` wide, of the int16 `components`."""
+    points, padded = (
+        np.empty((len(components), _POINT_WIDTH), np.int16),
+        allocate_aligned((len(whitening), _POINT_WIDTH), np.float32),
+    )
+    padded[:, : len(whitening)], padded[:, len(whitening) :] = whitening, 0
+    _whiten_rows(components, padded, points)
     return points
 
 
