@@ -35,7 +35,6 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Speed | [Where the time goes](where-the-time-goes.md) |
 | Many machines | [Remote workers](remote-workers.md), [slow servers and many links](slow-servers.md) |
 | Large sites | [Commands on 30 million cells](large-results.md), [a site's disk](retention.md) |
-| Many machines | [Remote workers](remote-workers.md) |
 | Tests | [Races, and faults outside the model](test-races.md) |
 
 ## Bugs
