@@ -127,6 +127,10 @@ STATED_SCALES: dict[tuple[str, Side], ValueScale] = {
     ("cytof_marrow", "rna"): "log",  # Only after a permutation of its values.
 }
 """The files whose values do not prove their scale."""
+KEPT_FEATURES: dict[tuple[str, Side], tuple[str, ...]] = {
+    ("mibi_dcis", "protein"): ("CD14", "CD45", "ECAD", "ER", "GLUT1", "HER2", "HLADRDPDQ", "IDO1", "Ki67", "pS6")
+}
+"""The markers whose zeros a steward declares as measurements. One image lacks these, which only a subset reveals."""
 
 _DECLARED_NAMES = {
     "T/NK": ("T", "NK"),

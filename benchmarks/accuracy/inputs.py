@@ -15,7 +15,7 @@ import pandas as pd
 
 import fedmatch
 from benchmarks.accuracy.contamination import Dimming, LineageShare, dim_markers, set_lineage_share
-from benchmarks.accuracy.datasets import STATED_SCALES, get_lineages, list_declared_lineages
+from benchmarks.accuracy.datasets import KEPT_FEATURES, STATED_SCALES, get_lineages, list_declared_lineages
 from benchmarks.accuracy.independent_generator import simulate_independent_pair
 from benchmarks.accuracy.modifications import MODIFIED_SCALES, modify_table
 from benchmarks.accuracy.splits import Split, split_table
@@ -23,6 +23,7 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.prepared import PreparedDataset, load_dataset
+from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.errors import InputError
 from fedmatch.lineages.names import LINEAGES
 from fedmatch.links.resolve import read_links
@@ -156,6 +157,7 @@ class InputCache:
             secret = None if site_input.secret_seed is None else np.random.default_rng(site_input.secret_seed).bytes(32)
             options = PrepareOptions(
                 site_input.side,
+                source=SourceOptions(keep_features=KEPT_FEATURES.get((str(site_input.source), site_input.side), ())),
                 extra_genes=tuple(gene for _, gene in links) if site_input.side == "rna" else (),
                 donor_column=DONOR_COLUMN if site_input.has_donors else None,
                 min_metacell_donors=DEFAULT_MIN_DONOR_COUNT if has_floor else 1,

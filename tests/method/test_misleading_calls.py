@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from fedmatch.datasets.composition import compute_composition
+from fedmatch.lineages.overlap import read_overlap
 from fedmatch.lineages.tables import DEFINING_MARKERS, find_markers
 from tests.archives.previous_release import extract_previous_release
 from tests.method.harness import compute_result
@@ -47,7 +48,7 @@ def test_doublets_of_a_declared_lineage_are_no_counterpart_for_half_of_the_partn
     protein = tissues.prepare_tissue("teaseq_shifted", "protein", BLOOD, leave_doublets("T", 0.01))
     rna = tissues.prepare_tissue("teaseq_shifted", "rna", BLOOD)
     failure = match_tissues(protein, rna).reports[-1].failure
-    assert "the protein dataset shares so few T cells that doublets or spillover could imitate them" in failure
+    assert "the protein dataset shares so few distinct T cells that doublets or spillover could imitate them" in failure
 
 
 def test_an_undeclared_run_with_doublets_fails_and_the_declaration_leaves_their_lineage_unmatched(tissues):
@@ -72,21 +73,31 @@ def test_metacells_that_hold_cells_of_a_large_missing_lineage_are_left_out(tissu
     assert compute_partner_shares(run, "rna", protein, protein.labels == "Myeloid").mean() < 0.13
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the markers of many T cells show their neighbours'")
-def test_an_image_that_is_half_t_cells_gives_rna_without_them_few_wrong_partners(tissues):
+def test_an_image_that_is_half_t_cells_is_not_matched_with_rna_without_them(tissues):
     protein = tissues.prepare_tissue("mibi_breast", "protein", TUMOUR, enrich_cells("T/NK"))
     rna = tissues.prepare_tissue("mibi_breast", "rna", TUMOUR[2:], leave_doublets("T/NK", 0.01))
-    run = match_tissues(protein, rna, tissues.read_links("mibi_breast"))
-    if not run.reports[-1].failure:
-        assert compute_partner_shares(run, "rna", protein, protein.labels == "T/NK").mean() < 0.1
+    failure = match_tissues(protein, rna, tissues.read_links("mibi_breast")).reports[-1].failure
+    assert "meta-cells of the protein dataset also show a lineage that the rna dataset does not share" in failure
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the doublets pass for a declared, rare lineage")
-def test_doublets_that_are_declared_as_a_tumour_are_no_counterpart_for_the_partners(tissues):
-    protein = tissues.prepare_tissue("mibi_dcis", "protein", TUMOUR, leave_doublets(("Epi", "Myoepi"), 0.03))
+DISTINCT_DOUBLETS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they pass for a rare, real tumour")
+
+
+@pytest.mark.parametrize("share", [0.01, pytest.param(0.03, marks=DISTINCT_DOUBLETS)])
+def test_doublets_that_are_declared_as_a_tumour_are_no_counterpart_for_the_partners(tissues, share):
+    protein = tissues.prepare_tissue("mibi_dcis", "protein", TUMOUR, leave_doublets(("Epi", "Myoepi"), share))
     rna = tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR, lambda cells: cells[::3])
-    run = match_tissues(protein, rna)
-    assert run.reports[-1].failure or (compute_result(run, "rna")["pair"][rna.labels == "Epithelial"] >= 0).mean() < 0.5
+    failure = match_tissues(protein, rna).reports[-1].failure
+    assert "the protein dataset shares so few distinct epithelial" in str(failure)
+
+
+def test_a_frequent_call_with_few_distinct_metacells_is_no_counterpart_for_half_of_the_partner(tissues):
+    """A fifth of the remaining protein meta-cells are doublets with T cells in the public file."""
+    t_clusters = tuple(f"c{sample}_{number}" for sample in (1, 2) for number in (0, 1, 2, 5, 6, 7, 8, 10, 11))
+    protein = tissues.prepare_tissue("mimitou", "protein", BLOOD, leave_doublets(t_clusters, 0.01))
+    run = match_tissues(protein, tissues.prepare_tissue("mimitou", "rna", BLOOD), tissues.read_links("mimitou"))
+    assert read_overlap(run.reports[0].metrics).sites["protein"].shares["T"] > 0.1
+    assert "the protein dataset shares so few distinct T cells" in run.reports[-1].failure
 
 
 def dim_panel(cells):

@@ -3,12 +3,11 @@
 from functools import partial
 from itertools import cycle
 
-import numpy as np
 import pytest
 
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import resolve_links
-from tests.method.tissues import compute_partner_shares, match_tissues
+from tests.method.tissues import match_tissues
 
 B_MARKERS = ("CD19", "IgD", "IgM", "CD21", "CD40", "CD185")
 MYELOID_MARKERS = ("CD14", "CD11b", "CD172a", "CD86")
@@ -28,10 +27,8 @@ def test_links_that_swap_b_cells_and_monocytes_are_refused(swapped_case):
         match_tissues(*swapped_case)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="links with two swapped lineages pass the link test")
 def test_accepted_swapped_links_do_not_match_b_cells_with_monocytes(swapped_case, monkeypatch):
     """Links of markers outside the built-in table are accepted without an option."""
     monkeypatch.setattr("tests.method.tissues.resolve_links", partial(resolve_links, accept_conflicts=True))
-    (protein, rna, _), run = swapped_case, match_tissues(*swapped_case)
-    is_b_cell, is_monocyte = np.char.startswith(protein.labels, "B"), np.char.startswith(rna.labels, "Mono")
-    assert run.reports[-1].failure or compute_partner_shares(run, "protein", rna, is_monocyte)[is_b_cell].mean() < 0.1
+    failure = match_tissues(*swapped_case).reports[-1].failure
+    assert "the links match most B and myeloid meta-cells to other lineages" in failure

@@ -6,6 +6,7 @@ import pytest
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.lineages.overlap import Overlap, SiteLineages
 from fedmatch.method.shard.link_test import LinkTest, run_link_test
+from fedmatch.method.shard.matching import Matching
 from fedmatch.method.shard.verdict import decide_verdict
 from fedmatch.protocol.spec import SIDES, Link, Parameters
 from tests.method.harness import replace_arrays, run_in_process
@@ -60,7 +61,7 @@ def test_links_that_agree_only_in_their_ranges_fail():
     links = [(ranges * generator.random((64, 30))).astype(np.float32) for _ in range(2)]
     link_test = run_link_test([shares, shares], links)
     assert link_test.p_value <= link_test.max_p_value
-    assert "had no types" in decide_verdict(FULL_OVERLAP, link_test, 10, (0.0, 0.0), False).failure
+    assert "had no types" in decide_verdict(FULL_OVERLAP, link_test, Matching([], 10, 7, {}), False).failure
 
 
 def test_twelve_correct_links_pass(small_case, spec):
@@ -88,8 +89,7 @@ def test_an_inconclusive_run_fails_unless_it_is_accepted(small_case, spec):
     ],
 )
 def test_the_verdict_after_a_passed_link_test(pair_count, doubtful_shares, accept_inconclusive, failure, warning):
-    verdict = decide_verdict(
-        FULL_OVERLAP, LinkTest(5, 0, 2.5, 0.005, 0.0075, 8), pair_count, doubtful_shares, accept_inconclusive
-    )
+    matching = Matching([], pair_count, pair_count, {}, doubtful_shares)
+    verdict = decide_verdict(FULL_OVERLAP, LinkTest(5, 0, 2.5, 0.005, 0.0075, 8), matching, accept_inconclusive)
     for expected, actual in zip((failure, warning), verdict, strict=True):
         assert actual is None if expected is None else expected in actual

@@ -6,13 +6,23 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.lineages.evidence import EVIDENT_RATIO, LIKELY_FACTOR, Evidence
-from fedmatch.lineages.names import LINEAGES, UNKNOWN_INDEX, decode_lineages, encode_lineages, pack_masks, unpack_masks
+from fedmatch.lineages.names import (
+    LINEAGES,
+    SOLID_TISSUE_LINEAGES,
+    UNKNOWN_INDEX,
+    decode_lineages,
+    encode_lineages,
+    pack_masks,
+    unpack_masks,
+)
 from fedmatch.lineages.stored import DatasetLineages, LineageMasks
 from fedmatch.protocol.spec import Side
 
 _MIN_KNOWN_RATIO = 1.2
 _PERMITTED_FACTOR = 0.5
 """Of the best ratio."""
+_IMAGE_ADMIXED_FACTOR = 0.25
+"""Of the best ratio. A lineage reaches it if its markers have half the level of the best one's."""
 _HIDING_UNKNOWN_SHARE = 0.05
 """From this share on, the unknown meta-cells may hold a lineage that the dataset declares or cannot test."""
 _CONFIRMING_FACTOR, _RARE_SHARE = 0.55, 0.05
@@ -43,6 +53,8 @@ class PopulationCalls(NamedTuple):
     masks: LineageMasks
     is_confirmed: Array
     """bool[lineage]"""
+    distinct_masks: Array
+    """uint16[population]: its only permitted lineage if the evidence would confirm that; otherwise 0."""
 
 
 def _get_names(flags: Array) -> tuple[str, ...]:
@@ -51,6 +63,11 @@ def _get_names(flags: Array) -> tuple[str, ...]:
 
 def _find_rare_lineages(is_called: Array, sizes: Array, max_share: float) -> Array:
     return np.less((sizes[:, None] * is_called).sum(axis=0), max_share * sizes.sum())
+
+
+def _find_imitable_lineages(is_called: Array, sizes: Array) -> Array:
+    """Doublets are rare in RNA, so only ambient epithelial transcripts imitate a frequent lineage."""
+    return _find_rare_lineages(is_called, sizes, _MAX_DOUBLET_SHARE) | (np.array(LINEAGES) == "epithelial")
 
 
 def _find_confirmed_lineages(ratios: Array, is_called: Array, evidence: Evidence, side: Side, sizes: Array) -> Array:
@@ -63,6 +80,13 @@ def _find_confirmed_lineages(ratios: Array, is_called: Array, evidence: Evidence
         | (evidence.is_detected & (best >= _CONFIRMING_RATIOS[side]))
         | (is_bright.any(axis=0) & ~is_rare)
     )
+
+
+def _find_distinct_lineages(ratios: Array, is_called: Array, side: Side, sizes: Array) -> Array:
+    """Return whether each population has a ratio for each lineage that doublets and spillover rarely reach."""
+    min_ratio = min(_CONFIRMING_RATIOS[side], _CONFIRMING_FACTOR * float(ratios[: len(sizes)].max()))
+    is_imitable = _find_imitable_lineages(is_called, sizes) | (side == "protein")
+    return np.greater_equal(ratios, np.where(is_imitable, min_ratio, EVIDENT_RATIO))
 
 
 def call_populations(
@@ -96,10 +120,7 @@ def call_populations(
         if side == "rna":
             index = LINEAGES.index("epithelial")
             is_called[:, index] &= ratios[shared, index] >= _MIN_EPITHELIAL_FACTOR * ratios[shared].max()
-            # Doublets are rare, so only ambient epithelial transcripts imitate a frequent, evident lineage.
-            can_be_imitated = _find_rare_lineages(is_called, shared_sizes, _MAX_DOUBLET_SHARE) | ~is_evident
-            can_be_imitated[index] = True
-            is_unconfirmed &= can_be_imitated
+            is_unconfirmed &= _find_imitable_lineages(is_called, shared_sizes) | ~is_evident
         is_present = is_present & (is_called.any(axis=0) | ~evidence.is_testable)
         is_unconfirmed &= is_present | (unknown_share >= _HIDING_UNKNOWN_SHARE)
     may_hide_lineages = not declared and unknown_share >= _HIDING_UNKNOWN_SHARE
@@ -113,11 +134,13 @@ def call_populations(
         unconfirmed=_get_names(is_unconfirmed),
         covered=_get_names(is_covered),
     )
+    is_unambiguous = (is_permitted.sum(axis=1, keepdims=True) == 1) & is_permitted & ~is_unknown
     return PopulationCalls(
         dataset,
         np.where(is_unknown[:, 0], UNKNOWN_INDEX, ratios.argmax(axis=1)).astype(np.uint8),
         LineageMasks(*map(pack_masks, (is_likely | is_unknown, ratios >= EVIDENT_RATIO, is_permitted | is_unknown))),
         is_confirmed,
+        pack_masks(is_unambiguous & _find_distinct_lineages(ratios, is_called, side, shared_sizes)),
     )
 
 
@@ -140,7 +163,8 @@ def find_omitted_lineages(
 def find_admixed_lineages(ratios: Array, declared: tuple[str, ...]) -> Array:
     """Return the mask of the `declared` lineages of which each meta-cell may hold cells, by its own `ratios`."""
     ratios = ratios * unpack_masks(encode_lineages(declared))
-    return pack_masks(ratios >= _PERMITTED_FACTOR * ratios.max(axis=1, keepdims=True))
+    factor = _IMAGE_ADMIXED_FACTOR if SOLID_TISSUE_LINEAGES.intersection(declared) else _PERMITTED_FACTOR
+    return pack_masks(ratios >= factor * ratios.max(axis=1, keepdims=True))
 
 
 def call_cells(ratios: Array, declared: tuple[str, ...]) -> Array:

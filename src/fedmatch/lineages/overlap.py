@@ -6,7 +6,7 @@ from typing import NamedTuple
 from fedmatch.lineages.names import CALL_NAMES, LINEAGES, decode_lineages
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Side, Spec
 
-_METRIC_NAMES = ("shares", "unshared", "unshared_selection", "doubts", "local", "exemption")
+_METRIC_NAMES = ("shares", "unshared", "unshared_selection", "doubts", "local", "exemption", "distinct")
 OVERLAP_METRICS = tuple(
     key for side in SIDES for key in (f"{side}_lineages", *(f"{side}_lineage_{name}" for name in _METRIC_NAMES))
 )
@@ -34,6 +34,8 @@ class SiteLineages(NamedTuple):
     """`unshared` among the meta-cells that the site's filter selects. None before algorithm version 5."""
     is_exempt: bool = False
     """Whether the tables do not apply to the dataset: it is declared so, or it has no feature of any lineage."""
+    distinct: dict[str, float] | None = None
+    """The part of `shares` that is not `unshared`, and whose call doublets or spillover would rarely imitate."""
 
 
 class Overlap(NamedTuple):
@@ -47,18 +49,6 @@ class Overlap(NamedTuple):
     @property
     def common_lineages(self) -> tuple[str, ...]:
         return tuple(name for name in self.sites["protein"].lineages if name in self.sites["rna"].lineages)
-
-    def find_rare_counterparts(self, side: Side, min_ratio: float, max_partner_share: float = 1) -> dict[str, float]:
-        """Return the shares of `side` in the common lineages that are `min_ratio` times rarer at the partner.
-
-        A lineage without any meta-cell there is not rare: the partner may hold it among its unknown ones.
-        """
-        shares, partner_shares = self.sites[side].shares, self.sites[PARTNER_SIDES[side]].shares
-        return {
-            name: shares[name]
-            for name in self.common_lineages
-            if 0 < partner_shares.get(name, 0) <= min(shares.get(name, 0) / min_ratio, max_partner_share)
-        }
 
     def get_excluded_shares(self, side: Side) -> dict[str, float]:
         """Return what the run leaves out of the meta-cells that the filter of `side` selects, as far as it is known."""
@@ -120,6 +110,7 @@ def read_overlap(metrics: Mapping[str, Sequence[float]]) -> Overlap | None:
             local=decode_lineages(int(metrics[f"{side}_lineage_local"][0])),
             unshared_selection=read_shares(f"{side}_lineage_unshared_selection"),
             is_exempt=bool(metrics[f"{side}_lineage_exemption"][0]),
+            distinct=read_shares(f"{side}_lineage_distinct") if f"{side}_lineage_distinct" in metrics else None,
         )
 
     return Overlap({side: read_site(side) for side in SIDES}) if "protein_lineages" in metrics else None

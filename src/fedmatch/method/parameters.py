@@ -76,12 +76,11 @@ class MethodParameters:
     """From this share of meta-cells without a lineage at the partner on, an undeclared run is inconclusive."""
     trace_ratio: float = 12
     """A lineage that is this many times rarer at the partner counts towards that share. Real pairs have up to 7.4."""
-    max_declared_trace_share: float = 0.05
-    """A declared lineage with more of the partner's meta-cells is not rare: a sorted file may match a whole one."""
-    rare_ratio: float = 6
-    rare_doubtful_support: float = 0.82
-    """Replaces `doubtful_support` for a lineage that is `rare_ratio` times rarer at the partner. Doublets and spillover
-    imitate so few cells, but mostly with a lower support."""
+    max_trace_counterpart_share: float = 0.3
+    """From this share on, any run is inconclusive if the partner's distinct meta-cells of those lineages are
+    `trace_ratio` times rarer. See journal/lineage-traces.md."""
+    trace_share_ratio: float = 0.5
+    """A lineage that is called for this fraction of its share at the partner is dim, and not a trace."""
     max_unchecked_share: float = 0.35
     """An undeclared run is inconclusive if more of a site's meta-cells are unknown. Real images have up to 0.25."""
     max_unconfirmed_share: float = 0.25

@@ -29,7 +29,7 @@ Schema = dict[str, Field]
 
 _SCORES: Schema = {"scores": Field("int8", ("rows", DIMENSION_COUNT))}
 _HEADER: Schema = {"lineage_header": Field("uint16", (len(LineageHeader._fields),))}
-_OVERLAP = _HEADER | {"lineage_counts": Field("int32", (4, len(CALL_NAMES)))}
+_OVERLAP = _HEADER | {"lineage_counts": Field("int32", (5, len(CALL_NAMES)))}
 _LINEAGES: Schema = {"lineages": Field("uint16", ("rows",))}
 _SAMPLE = _LINEAGES | {"masses": Field("uint16", ("rows",)), "links": Field("int8", ("rows", "links"))}
 _FILTER: Schema = {"selection_digest": Field("uint8", (32,))}

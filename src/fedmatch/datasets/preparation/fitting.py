@@ -213,6 +213,7 @@ def fit_sample(
         arrays["cell_order"],
         metacells,
         model.backgrounds[features],
+        pooled.noiseless_values if noise else None,
     )
     call_dataset = partial(call_lineages, source, options, model.normalization, workers=workers)
     lineages, lineage_arrays, call_cells = call_dataset(inputs)

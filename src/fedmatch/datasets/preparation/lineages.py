@@ -24,7 +24,7 @@ from fedmatch.lineages.evidence import (
     find_myeloid_progenitors,
     remove_ambient_keratins,
 )
-from fedmatch.lineages.names import LINEAGES, UNKNOWN_INDEX, normalize_lineages
+from fedmatch.lineages.names import LINEAGES, SOLID_TISSUE_LINEAGES, UNKNOWN_INDEX, normalize_lineages
 from fedmatch.lineages.stored import DatasetLineages
 from fedmatch.lineages.tables import find_primary_granule_genes, find_program_genes, resolve_marker_names
 from fedmatch.numerics.elementary import compute_exponential
@@ -32,9 +32,6 @@ from fedmatch.numerics.kernels import compile_kernel
 from fedmatch.numerics.structure import Structure
 from fedmatch.numerics.vectors import average_groups, divide_safely
 from fedmatch.protocol.spec import Side
-
-_SOLID_TISSUE_LINEAGES = frozenset({"epithelial", "stromal"})
-"""They indicate an image, whose meta-cells mix lineages. In a suspension, cell-level calls mostly lose rare types."""
 
 
 class LineageInput(NamedTuple):
@@ -50,6 +47,8 @@ class LineageInput(NamedTuple):
     """The meta-cell of each input row; -1 for an empty or repeated one."""
     backgrounds: Array
     """For each of `feature_indices`."""
+    noiseless_values: Array | None = None
+    """`values` before the noise of a donor floor."""
     rules: Rules = Rules.CURRENT
 
     @property
@@ -101,8 +100,7 @@ def call_lineages(
     structure, declared, arrays = inputs.structure, normalize_lineages(options.lineages or ()), {}
     means, sizes = structure.average_populations(inputs.values.T), np.bincount(structure.populations)
     shared_count, is_ambient = structure.shared_population_count, np.zeros(len(sizes), bool)
-    further_masks: list[Array] = []
-    call_block = None
+    admixed_masks, call_block = np.zeros(len(structure.populations), np.uint16), None
     if options.side == "rna":
         programs = _find_program_features(source.feature_names)
         has_levels = inputs.value_scale != "scaled" or not inputs.uses_first_rules
@@ -125,14 +123,19 @@ def call_lineages(
         if not declared and not inputs.uses_first_rules:  # In a choice among declared lineages, this amplifies noise.
             evidence = panel.correct_for_background(evidence)
         detected = tuple(compress(LINEAGES, evidence.is_detected_anywhere))
-        is_image = _SOLID_TISSUE_LINEAGES.intersection(detected) and not inputs.uses_first_rules
+        is_image = SOLID_TISSUE_LINEAGES.intersection(detected) and not inputs.uses_first_rules
         if inputs.cell_order is not None and (declared or is_image):
-            call_block = partial(_call_block, normalization, panel, declared or detected)
+            cell_panel = panel
+            if inputs.noiseless_values is not None and inputs.rules > Rules.RELEASE_0_4:
+                # Cells have no noise, and their calls stay at the site, so every population calibrates their markers.
+                levels = _convert_to_levels(structure.average_populations(inputs.noiseless_values.T), normalization)
+                cell_panel = MarkerPanel(names, levels, sizes, len(sizes))
+            call_block = partial(_call_block, normalization, cell_panel, declared or detected)
             masks = map_blocks(source, lambda _, block: call_block(block), workers, "Calling lineages")
             arrays["cell_lineage_masks"] = np.concatenate(list(masks))[inputs.cell_order]
         if inputs.cell_order is not None and declared and inputs.rules > Rules.RELEASE_0_4:
             ratios = panel.compute_ratios(_convert_to_levels(inputs.values.T, normalization), declared)
-            further_masks.append(find_admixed_lineages(ratios, declared))
+            admixed_masks = find_admixed_lineages(ratios, declared)
     calls = call_populations(evidence, options.side, declared, sizes[:shared_count], is_ambient)
     lineages = calls.dataset
     if inputs.uses_first_rules:
@@ -141,10 +144,10 @@ def call_lineages(
         undeclared_calls = call_populations(undeclared_evidence, options.side, (), sizes[:shared_count])
         omitted = find_omitted_lineages(undeclared_calls, declared, sizes[:shared_count], is_progenitor)
         lineages = replace(lineages, omitted=omitted)
-    arrays |= {
-        "metacell_lineages": calls.indices[structure.populations],
-        "metacell_lineage_masks": np.vstack([np.stack(calls.masks)[:, structure.populations], *further_masks]),
-    }
+    rows = [population_masks[structure.populations] for population_masks in calls.masks]
+    if inputs.rules > Rules.RELEASE_0_4:
+        rows += [admixed_masks, calls.distinct_masks[structure.populations]]
+    arrays |= {"metacell_lineages": calls.indices[structure.populations], "metacell_lineage_masks": np.stack(rows)}
     return lineages, arrays, call_block
 
 

@@ -68,6 +68,8 @@ class FeatureMeans(NamedTuple):
     """float32[feature]: the standard deviation over the shared cells, with the background for suppressed ones."""
     is_suppressed: Array
     """bool[feature], as in `PooledFeatures`."""
+    noiseless_values: Array
+    """`values` before the noise. Nothing that leaves the site may depend on them."""
 
 
 def create_membership(
@@ -200,11 +202,15 @@ def average_features(
         background, feature_bounds = float(backgrounds[index]), bounds[index : index + 1].ravel()
         return pooler.average_totals(totals, index - first_index, background, feature_bounds)
 
+    def stack_values() -> Array:
+        return np.array([feature.values for feature in features], np.float32).reshape(-1, metacell_count)
+
     batch_size = max(1, _MAX_TOTALS_BYTES // (metacell_count * (28 + 8 * sum_count + 4 * pooler.group_count)))
     for batch in split_range(feature_count, batch_size):
         features += workers.map_items(
             partial(average_feature, sum_batch(batch), batch.start), range(feature_count)[batch]
         )
+    values = noiseless_values = stack_values()
     if pooler.strata and feature_count:
         caps = np.stack([feature.caps for feature in features], axis=1)
         sums = sum_strata(pooler.strata, read_blocks(feature_indices, stage="Adding noise"), caps)
@@ -214,11 +220,13 @@ def average_features(
             ),
             range(feature_count),
         )
+        values = stack_values()
     return FeatureMeans(
-        np.array([feature.values for feature in features], np.float32).reshape(-1, metacell_count),
+        values,
         np.array([feature.shifts for feature in features[: len(bounds)]], np.float32).reshape(-1, metacell_count),
         np.array([feature.deviation for feature in features], np.float32),
         np.array(list(map(pooler.is_suppressed, features, backgrounds.tolist())), bool),
+        noiseless_values,
     )
 
 

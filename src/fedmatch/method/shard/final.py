@@ -1,5 +1,7 @@
 """The final round at the lead: the support of each population, and a one-to-one assignment of all meta-cells."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
@@ -7,7 +9,6 @@ from fedmatch.assignment.dense import find_best_dots
 from fedmatch.assignment.products import DIMENSION, compute_dot
 from fedmatch.assignment.solver import UNIT, VECTOR_NORM, Assignment, solve_assignment
 from fedmatch.errors import InputError
-from fedmatch.lineages.names import FULL_MASK, encode_lineages
 from fedmatch.lineages.overlap import Overlap
 from fedmatch.method.directions import decode_directions
 from fedmatch.method.parameters import METHOD
@@ -21,13 +22,13 @@ from fedmatch.method.populations import (
     find_selected_partners,
 )
 from fedmatch.method.shard.matching import Matching, Metrics
-from fedmatch.method.shard.overlap import find_rare_lineages
 from fedmatch.method.shard.selection import measure_offers
+from fedmatch.method.shard.swaps import find_swapped_lineages
 from fedmatch.method.wire import FRACTION_SCALE, decode_values, encode_indices, encode_values
 from fedmatch.numerics.elementary import compute_sigmoid
 from fedmatch.numerics.kernels import compile_kernel
-from fedmatch.numerics.vectors import compute_mean
-from fedmatch.protocol.spec import SIDES, Side
+from fedmatch.numerics.vectors import compute_mean, normalize_rows
+from fedmatch.protocol.spec import SIDES
 
 _THRESHOLD_SAMPLE_SIZE = 256
 _THRESHOLD_FACTOR = 15
@@ -58,15 +59,9 @@ def _assign_rows(protein: Array, rna: Array) -> Assignment:
     return solve_assignment(protein, rna, threshold)
 
 
-def _measure_doubt(support: Array, is_matched: Array, limits: Array) -> float:
-    """Return the share of the selected meta-cells that are matched with a support under about their `limits`."""
-    return compute_mean(is_matched * compute_sigmoid((limits - support) / _DOUBT_WIDTH))
-
-
-def _find_rare_rows(masks: Array, overlap: Overlap, side: Side) -> Array:
-    """Return whether each meta-cell may be of a lineage that is rare at the partner."""
-    rare = encode_lineages(find_rare_lineages(overlap, side))
-    return (masks & rare > 0) & (masks != FULL_MASK)
+def _measure_doubt(support: Array, is_matched: Array, limit: float) -> float:
+    """Return the share of the selected meta-cells that are matched with a support under about `limit`."""
+    return compute_mean(is_matched * compute_sigmoid((np.float32(limit) - support) / _DOUBT_WIDTH))
 
 
 def _decode_summary(summary: Arrays, link_count: int) -> tuple[Populations, Array]:
@@ -76,6 +71,17 @@ def _decode_summary(summary: Arrays, link_count: int) -> tuple[Populations, Arra
         raise InputError(f"the received array 'populations' has a value outside range({len(populations.shares)})")
     vectors = decode_directions(summary)
     return populations._replace(selection=measure_offers(summary, populations)), vectors
+
+
+def _omit_constant_links(populations: Sequence[Populations]) -> list[Populations]:
+    """Remove from the signatures each link that is constant at a site, as a gene is that its floors withhold.
+
+    Without declarations such a link has to count, because the site may lack the lineage that expresses it.
+    """
+    is_varying = np.all([(side.links != side.links[0]).any(axis=0) for side in populations], axis=0)
+    if is_varying.all():
+        return list(populations)
+    return [side._replace(signatures=normalize_rows(side.signatures * is_varying)) for side in populations]
 
 
 def _describe_populations(own: Populations, partner: Populations, agreement: Array) -> Metrics:
@@ -95,11 +101,13 @@ def match_all_metacells(summaries: list[Arrays], overlap: Overlap) -> Matching:
         "link_agreement": agreement,
     }
     limit = find_doubtful_support(populations[0], populations[1], agreement)
+    compared = _omit_constant_links(populations) if overlap.is_declared else populations
     supports, is_matched, vectors, doubts = [], [], [], []
     for index, side in enumerate(SIDES):
         summary, own, partner = summaries[index], populations[index], populations[1 - index]
         masks, is_selected = summary["lineages"], summary["direction_peaks"] > 0
-        supports.append(estimate_support(own, partner, agreement, overlap.is_declared and bool(masks.any())))
+        uses_declarations = overlap.is_declared and bool(masks.any())
+        supports.append(estimate_support(compared[index], compared[1 - index], agreement, uses_declarations))
         is_matched.append((supports[-1] >= METHOD.min_support) & find_selected_partners(own, partner, agreement))
         vectors.append(directions[index] * is_matched[-1][summary["populations"], None])
         selected = summary["populations"][is_selected]
@@ -109,8 +117,7 @@ def match_all_metacells(summaries: list[Arrays], overlap: Overlap) -> Matching:
             int(np.count_nonzero(~is_supported)),
             int(np.count_nonzero(is_supported & ~is_matched[-1][selected])),
         ]
-        limits = np.where(_find_rare_rows(masks[is_selected], overlap, side), METHOD.rare_doubtful_support, limit)
-        doubts.append(_measure_doubt(supports[-1][selected], is_matched[-1][selected], limits.astype(np.float32)))
+        doubts.append(_measure_doubt(supports[-1][selected], is_matched[-1][selected], limit))
         description = _describe_populations(own, partner, agreement) | {
             "support": supports[-1],
             "matched": is_matched[-1],
@@ -142,4 +149,5 @@ def match_all_metacells(summaries: list[Arrays], overlap: Overlap) -> Matching:
         "certified_gap": [assignment.mean_gap],
         "mean_correlation": [int(assignment.dots.sum(dtype=np.int64)) / UNIT / max(len(order), 1)],
     }
-    return Matching(assignments, len(order), pivot_count, metrics, (protein_doubt, rna_doubt))
+    swapped = find_swapped_lineages(summaries, [np.asarray(metrics[f"{side}_population_partners"]) for side in SIDES])
+    return Matching(assignments, len(order), pivot_count, metrics, (protein_doubt, rna_doubt), swapped)

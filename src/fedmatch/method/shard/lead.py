@@ -52,7 +52,7 @@ def solve_round(
         link_test = LinkTest(*(value for name in _LINK_TEST_METRICS for value in first_metrics[name]))
     is_last = round_index == FINAL_ROUND_INDEX
     matching = match_all_metacells(summaries, overlap) if is_last else match_samples(summaries, parameters, round_index)
-    evidence = overlap, link_test, matching.pair_count, matching.doubtful_shares
+    evidence = overlap, link_test, matching
     verdict = decide_verdict(*evidence, parameters.accept_inconclusive)
 
     is_final = is_last or verdict.failure is not None

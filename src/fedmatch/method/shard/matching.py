@@ -17,6 +17,7 @@ class Matching(NamedTuple):
     metrics: Metrics
     doubtful_shares: tuple[float, float] = (0.0, 0.0)
     """Each side's share of cells that are matched with doubtful support."""
+    swapped_lineages: tuple[str, ...] = ()
 
 
 class Doubt(NamedTuple):

@@ -2,7 +2,7 @@
 
 from fedmatch.arrays import Arrays
 from fedmatch.errors import InputError
-from fedmatch.lineages.names import UNKNOWN_INDEX, pack_masks
+from fedmatch.lineages.names import ELUSIVE_LINEAGES, SOLID_TISSUE_LINEAGES, UNKNOWN_INDEX, pack_masks
 from fedmatch.lineages.overlap import Overlap
 from fedmatch.method.lineages import decode_header, has_too_few_metacells
 from fedmatch.method.parameters import METHOD
@@ -13,6 +13,8 @@ DECLARATION_ADVICE = (
     "Declare the lineages of both datasets, with --lineages of site prepare or with --protein-lineages and "
     "--rna-lineages of match, so that the run matches only the common ones"
 )
+_LYMPHOID_LINEAGES = ("T", "NK", "B")
+"""In an image, these small cells nearly always have their neighbours' markers too, so they need not be distinct."""
 
 
 def measure_overlap(summaries: list[Arrays]) -> Metrics:
@@ -20,8 +22,8 @@ def measure_overlap(summaries: list[Arrays]) -> Metrics:
     metrics: Metrics = {}
     for side, summary, partner_summary in zip(SIDES, summaries, summaries[::-1], strict=True):
         header, rows = decode_header(summary), summary["lineage_counts"]
-        counts, unshared_counts, selected_counts, unshared_selected_counts = rows
-        if not counts.any() or rows.min() < 0 or (rows[1::2] > rows[::2]).any():
+        counts, unshared_counts, selected_counts, unshared_selected_counts, distinct_counts = rows
+        if not counts.any() or rows.min() < 0 or (rows[[1, 3, 4]] > rows[[0, 2, 0]]).any():
             raise InputError("the received array 'lineage_counts' is empty or inconsistent")
         absent = ~decode_header(partner_summary).possible
         unconfirmed = header.unconfirmed | header.shared & int(pack_masks(counts[:UNKNOWN_INDEX] == 0))
@@ -31,6 +33,7 @@ def measure_overlap(summaries: list[Arrays]) -> Metrics:
             f"{side}_lineage_exemption": [header.is_exempt],
             f"{side}_lineages": [header.shared, header.is_declared, header.is_callable],
             f"{side}_lineage_shares": counts / counts.sum(),
+            f"{side}_lineage_distinct": distinct_counts / counts.sum(),
             f"{side}_lineage_unshared": unshared_counts / counts.sum(),
             f"{side}_lineage_unshared_selection": unshared_selected_counts / max(selected_counts.sum(), 1),
         }
@@ -61,10 +64,77 @@ def find_empty_overlap(summaries: list[Arrays], overlap: Overlap) -> str | None:
     return None
 
 
-def find_rare_lineages(overlap: Overlap, side: Side) -> tuple[str, ...]:
-    """Return the lineages of `side` that need a high support, because the partner has few such meta-cells."""
-    max_partner_share = METHOD.max_declared_trace_share if overlap.is_declared else 1
-    return tuple(overlap.find_rare_counterparts(side, METHOD.rare_ratio, max_partner_share))
+def _find_rare_counterparts(overlap: Overlap, side: Side) -> dict[str, float]:
+    """Return the shares of `side` in the common lineages that are `trace_ratio` times rarer at the partner.
+
+    A lineage without any meta-cell there is not rare: the partner may hold it among its unknown ones.
+    """
+    shares, partner_shares = overlap.sites[side].shares, overlap.sites[PARTNER_SIDES[side]].shares
+    return {
+        name: shares[name]
+        for name in overlap.common_lineages
+        if 0 < METHOD.trace_ratio * partner_shares.get(name, 0) <= shares.get(name, 0)
+    }
+
+
+def _compute_run_shares(overlap: Overlap, side: Side) -> tuple[dict[str, float], dict[str, float]]:
+    """Return the share of each call, and its distinct part, among the meta-cells of `side` that take part."""
+    site = overlap.sites[side]
+    excluded = site.unshared if overlap.is_declared else {}
+    shares = {name: share - excluded.get(name, 0) for name, share in site.shares.items()}
+    total = sum(shares.values()) or 1
+    distinct = site.distinct or {}
+    if overlap.is_declared and side == "protein" and SOLID_TISSUE_LINEAGES.intersection(site.lineages):
+        distinct = distinct | {name: shares.get(name, 0) for name in _LYMPHOID_LINEAGES}
+    return {name: value / total for name, value in shares.items()}, {
+        name: value / total for name, value in distinct.items()
+    }
+
+
+def _find_trace_counterparts(overlap: Overlap, side: Side) -> Doubt | None:
+    """Return a doubt if much of the partner would be matched to lineages of which `side` has only traces.
+
+    Only distinct meta-cells count as a lineage, unless the shares of its calls agree between the two sites.
+    """
+    partner = PARTNER_SIDES[side]
+    (shares, distinct), (partner_shares, _) = (_compute_run_shares(overlap, item) for item in (side, partner))
+    names = [
+        name
+        for name in overlap.common_lineages
+        if 0 < shares.get(name, 0) < METHOD.trace_share_ratio * partner_shares.get(name, 0)
+        and METHOD.trace_ratio * distinct.get(name, 0) <= partner_shares[name]
+    ]
+    calls = [*names, "unknown"] if set(names) & set(ELUSIVE_LINEAGES) else names
+    share = sum(partner_shares.get(name, 0) for name in calls)
+    if share < METHOD.max_trace_counterpart_share or not all(site.is_callable for site in overlap.sites.values()):
+        return None
+    return Doubt(
+        f"the {side} dataset shares so few distinct {', '.join(names)} cells that doublets or spillover could imitate "
+        f"them, and {share:.0%} of the {partner} meta-cells would be matched to those (under "
+        f"{METHOD.max_trace_counterpart_share:.0%} passes)",
+        f"If the {side} source has only traces of a lineage, remove that lineage from its declaration"
+        if overlap.is_declared
+        else DECLARATION_ADVICE,
+    )
+
+
+def _find_obscured_counterparts(overlap: Overlap, side: Side) -> Doubt | None:
+    """Return a doubt if much of the partner is of lineages of which the run leaves out most meta-cells of `side`.
+
+    Those are mixed with a lineage that the partner lacks, and in an image so are many cells of the remaining ones.
+    """
+    site, partner = overlap.sites[side], PARTNER_SIDES[side]
+    names = [name for name in overlap.common_lineages if 2 * site.unshared.get(name, 0) > site.shares.get(name, 0)]
+    partner_shares = _compute_run_shares(overlap, partner)[0]
+    share = sum(partner_shares.get(name, 0) for name in names)
+    if not overlap.is_declared or share < METHOD.max_trace_counterpart_share:
+        return None
+    return Doubt(
+        f"most {', '.join(names)} meta-cells of the {side} dataset also show a lineage that the {partner} dataset does "
+        f"not share, and {share:.0%} of the {partner} meta-cells would be matched to the rest (under "
+        f"{METHOD.max_trace_counterpart_share:.0%} passes)",
+        f"Remove the cells of the lineages that are not common from the {side} source, and from its declaration",
+    )
 
 
 def _find_unconfirmed_counterparts(overlap: Overlap, side: Side) -> Doubt | None:
@@ -97,7 +167,7 @@ def find_doubtful_overlap(overlap: Overlap) -> Doubt | None:
 def _find_lineage_doubt(overlap: Overlap) -> Doubt | None:
     for side, site in overlap.sites.items():
         partner = PARTNER_SIDES[side]
-        unshared = site.unshared | overlap.find_rare_counterparts(side, METHOD.trace_ratio)
+        unshared = site.unshared | _find_rare_counterparts(overlap, side)
         if not overlap.is_declared and (share := sum(unshared.values())) >= METHOD.max_unshared_share:
             return Doubt(
                 f"{share:.0%} of the {side} meta-cells have no lineage of which the {partner} dataset has more than "
@@ -126,7 +196,8 @@ def _find_lineage_doubt(overlap: Overlap) -> Doubt | None:
             return doubt
     if (cause := find_skipped_check(overlap)) and not any(site.is_exempt for site in overlap.sites.values()):
         return Doubt(cause, f"{DECLARATION_ADVICE}. For tissue that those lineages do not describe, declare none")
-    return None
+    checks = _find_trace_counterparts, _find_obscured_counterparts
+    return next(filter(None, (find_doubt(overlap, side) for find_doubt in checks for side in SIDES)), None)
 
 
 def find_skipped_check(overlap: Overlap) -> str | None:

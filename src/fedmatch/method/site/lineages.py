@@ -6,15 +6,12 @@ import numpy as np
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.errors import InputError
-from fedmatch.lineages.names import CALL_NAMES, FULL_MASK, UNKNOWN_INDEX, encode_lineages
+from fedmatch.lineages.names import CALL_NAMES, ELUSIVE_LINEAGES, FULL_MASK, UNKNOWN_INDEX, encode_lineages
 from fedmatch.lineages.reasons import MATCHED, MISSING_LINEAGE, UNCLEAR_LINEAGE
 from fedmatch.lineages.stored import LineageMasks
 from fedmatch.method.lineages import LineageHeader, create_header, encode_header
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.site.dataset import CalledDataset
-
-_ELUSIVE_LINEAGES = encode_lineages(("myeloid", "stromal"))
-"""No marker is common to all their cells, so the tables miss some of their types, such as pDCs."""
 
 
 class RunMasks(NamedTuple):
@@ -36,6 +33,7 @@ class LineageCalls:
         likely, evident, permitted, *further_masks = dataset.metacell_lineage_masks
         self.masks = LineageMasks(likely, evident, permitted)
         self._admixed = further_masks[0] if further_masks else likely & 0
+        self._distinct = further_masks[1] if len(further_masks) > 1 else evident
         self.indices, self._shared_count = dataset.metacell_lineages, dataset.shared_metacell_count
         self._covered = encode_lineages(dataset.lineages.covered)
 
@@ -84,13 +82,14 @@ class LineageCalls:
             return RunMasks(0 * masks, 0 * masks)
         shared, is_unknown = slice(self._shared_count), self.indices == UNKNOWN_INDEX
         called = int(np.bitwise_or.reduce(self.masks.likely[shared][~is_unknown[shared]]))
-        missed = self.header.possible & (~called | _ELUSIVE_LINEAGES)
+        missed = self.header.possible & (~called | encode_lineages(ELUSIVE_LINEAGES))
         return RunMasks(masks, np.where(is_unknown, np.uint16(missed), masks))
 
     def summarize_overlap(self, partner: LineageHeader, is_selected: Array) -> Arrays:
         """Return the lineage arrays of the first summary. `is_selected` has an element for each meta-cell.
 
-        The rows of the counts are all shared meta-cells and the unshared ones, then the selected part of each.
+        The rows of the counts are all shared meta-cells and the unshared ones, then the selected part of each, and
+        last the distinct ones that are not unshared.
         """
         shared = slice(self._shared_count)
         indices, is_unshared = self.indices[shared], self.find_unshared_metacells(partner)[shared] != MATCHED
@@ -98,7 +97,8 @@ class LineageCalls:
             indices,
             indices[is_unshared],
             indices[is_selected[shared]],
-            indices[(is_selected[shared] & is_unshared)],
+            indices[is_selected[shared] & is_unshared],
+            indices[(self._distinct[shared] != 0) & ~is_unshared],
         )
         counts = [np.bincount(values, minlength=len(CALL_NAMES)) for values in groups]
         return encode_header(self.header) | {"lineage_counts": np.array(counts, np.int32)}
