@@ -15,6 +15,7 @@ from fedmatch.deploy.deployment import Inventory, Worker, load_inventory, write_
 from fedmatch.deploy.nodes import Node
 from fedmatch.deploy.ports import PortReservations
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.site.governance.policy import Policy, load_policy
 from fedmatch.site.storage.workers import list_worker_directories, read_worker_config, remove_worker
 from fedmatch.transport.config import ServerAddress, load_node_config, write_node_config
 from tests.system.commands import run_command, wait_until
@@ -178,3 +179,9 @@ def test_redeployment_adds_new_directives_once_and_follows_the_mirror(tmp_path):
     write_deployment(inventory, tmp_path)
     assert "OOMPolicy" not in read_unit()["Service"]
     assert read_unit()["Unit"]["RequiresMountsFor"] == "/var/lib/fedmatch/north/data '/mnt/second disk/100%%'"
+
+
+def test_site_gets_a_template_that_forbids_everything_and_no_policy(tmp_path):
+    write_deployment(Inventory((Node("hub", "server", "hub", 1), Node("north", "site", "north"))), tmp_path)
+    (path,) = tmp_path.rglob("policy*.toml")
+    assert path == tmp_path / "nodes/north/policy.template.toml" and load_policy(path) == Policy()

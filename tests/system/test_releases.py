@@ -228,10 +228,10 @@ def test_export_refuses_a_source_and_an_unknown_format(cluster, data_directory, 
 
 def test_dry_run_predicts_the_audit_log_and_sends_nothing(cluster, run_id):
     layout = load_layout(get_directory(cluster, "rna"))
-    audited = list(read_audit_entries(layout))
+    audited = [entry for entry in read_audit_entries(layout) if entry.is_message]
     options = ("cells", "--directory", layout.directory, "--researcher", "researcher", "--partner", "protein")
     predicted = run_json_command("site", "dry-run", *options, "--transfer-label", "label", "--impute-genes", GENES[0])
-    assert list(read_audit_entries(layout)) == audited
+    assert [entry for entry in read_audit_entries(layout) if entry.is_message] == audited
     assert {(entry["kind"], entry["recipient"], name) for entry in predicted for name in entry["content"]} == {
         (entry.kind, entry.recipient, name) for entry in audited if entry.kind != "refusal" for name in entry.content
     }

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from datetime import datetime
 from itertools import groupby
 from pathlib import Path
+from textwrap import shorten
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -22,11 +23,12 @@ from fedmatch.cli.options import (
 from fedmatch.cli.progress import show_progress
 from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.releases import ReleaseKind
+from fedmatch.protocol.text import escape_text
 
 if TYPE_CHECKING:
     from fedmatch.site.governance.audit import AuditEntry, AuditSummary
 
-_MAX_PRINTED_NAME_COUNT = 200
+_MAX_PRINTED_NAME_COUNT, _MAX_SETTING_LENGTH = 200, 500
 
 app = typer.Typer()
 app.command("withdraw", epilog=withdraw.EPILOG)(withdraw.withdraw_site_donor)
@@ -51,10 +53,25 @@ def _print_erasure(entry: "AuditEntry") -> None:
     print(f"{entry.time:%Y-%m-%d %H:%M:%SZ} {text}")
 
 
+def _print_policy_edit(entry: "AuditEntry") -> None:
+    settings = (f"{key} = {shorten(entry.content.get(key, 'unset'), _MAX_SETTING_LENGTH)}" for key in entry.names)
+    text = "; ".join(settings) or "missing or invalid, so it forbids everything"
+    print(escape_text(f"{entry.time:%Y-%m-%d %H:%M:%SZ} Policy: {text}"))
+
+
+def _print_denial(entry: "AuditEntry") -> None:
+    parties = {"run": entry.run_id, "atlas": entry.content.get("atlas"), "of": entry.researcher}
+    origin = " ".join(
+        f"{key} {name}" for key, name in (parties | {"with": entry.content.get("partner")}).items() if name
+    )
+    request, reason = entry.content["request"], entry.content["reason"]
+    print(escape_text(f"{entry.time:%Y-%m-%d %H:%M:%SZ} Refused ({request}) {origin}: {reason}"))
+
+
 def _print_entries(entries: Iterable["AuditEntry"], *, has_origin: bool) -> None:
     for entry in entries:
-        if entry.is_erasure:
-            _print_erasure(entry)
+        if not entry.is_message:
+            {"policy": _print_policy_edit, "denial": _print_denial}.get(entry.kind, _print_erasure)(entry)
             continue
         origin = f"{entry.time:%Y-%m-%d %H:%M:%SZ} " + (f"run {entry.run_id} " if entry.run_id else "")
         position = "" if entry.round_index is None else f"round {entry.round_index}: "
@@ -73,14 +90,14 @@ def _print_summary(summary: "AuditSummary") -> None:
 def _print_totals(entries: Iterable["AuditEntry"]) -> None:
     from fedmatch.site.governance.audit import summarize_entries
 
-    erasures: list[AuditEntry] = []
+    events: list[AuditEntry] = []
 
     def select_messages() -> Iterator["AuditEntry"]:
         for entry in entries:
-            if entry.is_erasure:
-                erasures.append(entry)
-            else:
+            if entry.is_message:
                 yield entry
+            else:
+                events.append(entry)
 
     for run_id, group in groupby(summarize_entries(select_messages()), lambda summary: summary.run_id):
         summaries = list(group)
@@ -89,23 +106,25 @@ def _print_totals(entries: Iterable["AuditEntry"]) -> None:
         print(f"{title}, {summaries[0].first_time:%Y-%m-%d %H:%M:%SZ} to {last_time:%Y-%m-%d %H:%M:%SZ}")
         for summary in summaries:
             _print_summary(summary)
-    _print_entries(erasures, has_origin=True)
+    _print_entries(sorted(events, key=lambda entry: entry.time), has_origin=True)
 
 
 @app.command("audit", epilog="Example: fedmatch site audit --directory site --run RUN_ID --entries")
 def show_audit_log(
     directory: NodeDirectory,
     run_id: Annotated[str | None, typer.Option("--run", help="Show only the run with this id or prefix.")] = None,
+    partner: Annotated[str | None, typer.Option(help="Show only the runs with this site.")] = None,
+    since: Annotated[datetime | None, typer.Option(help="Show only what happened from this local time on.")] = None,
     has_entries: Annotated[bool, typer.Option("--entries", help="Show every message, not totals by run.")] = False,
     as_json: Annotated[bool, typer.Option("--json", help="Print every message as a line of JSON.")] = False,
 ) -> None:
-    """Show what left this site, to whom and for which run, and what was removed or withdrawn."""
-    from fedmatch.site.governance.audit import expand_audited_run_id, read_audit_entries
+    """Show what left this site, to whom and for which run, what was refused or erased, and the policy's edits."""
+    from fedmatch.site.governance.audit import expand_audited_run_id, select_audit_entries
     from fedmatch.site.storage.layout import load_layout
 
     layout = load_layout(directory)
     run_id = None if run_id is None else expand_audited_run_id(layout, run_id)
-    entries = (entry for entry in read_audit_entries(layout) if run_id is None or entry.has_run(run_id))
+    entries = select_audit_entries(layout, run_id, partner, since and since.astimezone())
     if as_json:
         for entry in entries:
             print_json(entry)

@@ -22,6 +22,7 @@ from fedmatch.deploy.nodes import (
 from fedmatch.errors import InputError
 from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, KEY_FILE, Identity
 from fedmatch.protocol.records import Name
+from fedmatch.site.governance.policy import POLICY_TEMPLATE
 from fedmatch.site.storage.workers import (
     WORKER_FILE,
     WorkerConfig,
@@ -160,6 +161,8 @@ def write_deployment(inventory: Inventory, directory: Path) -> None:
         _write_researcher_directory(directory, files)
         for node in inventory.nodes:
             _write_start_files(inventory, directory, files, node.name, node.role)
+            if node.role == "site":  # A later copy to the host must not replace the steward's policy.toml.
+                write_file(get_node_directory(directory, node.name) / "policy.template.toml", POLICY_TEMPLATE.encode())
         for worker in inventory.workers:
             _write_worker(directory, worker, inventory.listen_host)
             _write_start_files(inventory, directory, files, worker.name, "worker")

@@ -20,6 +20,7 @@ from fedmatch.site.daemon.integrity import IntegrityMonitor
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import Policy, Rules, load_policy
+from fedmatch.site.governance.policy_edits import audit_policy
 from fedmatch.site.migration.blocks import describe_block
 from fedmatch.site.storage.catalog import Registration, create_catalog_store, find_run_registration, list_registrations
 from fedmatch.site.storage.datasets import get_unpublished_directory, list_unpublished_digests
@@ -62,14 +63,27 @@ class DatasetRegistry:
         changes = ChangeDetector(
             [*create_catalog_store(self._layout).roots, self._layout.policy_path, marker_directory]
         )
+        is_policy_audited = False
         while True:
             if changes.poll_paths():
+                is_policy_audited = False
                 try:
                     self.reload_catalog()
                 except (FedmatchError, OSError) as error:
                     _LOGGER.error("%s%s", error, f": {error.__cause__}" if isinstance(error, PolicyError) else "")
                 on_change()
+            is_policy_audited = is_policy_audited or self._audit_policy()
             time.sleep(POLL_SECONDS)
+
+    def _audit_policy(self) -> bool:
+        """Return False after a disk error. It needs no report: no message leaves while the audit log fails."""
+        with suppress(OSError):
+            policy = None
+            with suppress(PolicyError):
+                policy = self.read_policy()
+            audit_policy(self._layout, policy)
+            return True
+        return False
 
     def reload_catalog(self) -> None:
         with self._reload_lock:

@@ -18,6 +18,7 @@ from fedmatch.replication.ledger import LedgerError
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.daemon.atlas_releases import AtlasSender
 from fedmatch.site.daemon.atlases import AtlasHandler
+from fedmatch.site.daemon.denials import DenialAuditor
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.links import ServerLink, ServerLinks
@@ -85,7 +86,7 @@ class _Site:
         self._atlas_sender = AtlasSender(
             layout, self._host, jobs, lambda: self._catch_up.restrictions.superseded_datasets
         )
-        self._queue = RunQueue(self._host)
+        self._queue, self._denials = RunQueue(self._host), DenialAuditor(self._host)
         self._servers: ServerLinks = ServerLinks(
             layout,
             self._host,
@@ -228,6 +229,11 @@ class _Site:
             link.connection.notify(message)
 
     async def _handle_message(self, link: ServerLink, message: messages.ServerToSite) -> messages.SiteToServer | None:
+        reply = await self._answer_message(link, message)
+        await self._denials.audit_reply(message, reply, link.name)
+        return reply
+
+    async def _answer_message(self, link: ServerLink, message: messages.ServerToSite) -> messages.SiteToServer | None:
         if not isinstance(message, messages.Open | messages.Merge):
             return await self._create_reply(link, message)
         # Taken first: a pull that ends later may have added something to the record.

@@ -1,6 +1,6 @@
 """The audit log: one JSON line for everything that leaves the site, durable in two places before it is sent.
 
-It also has an entry for each removal and withdrawal.
+It also has an entry for each removal, withdrawal, refused request and edit of the policy.
 """
 
 import re
@@ -20,12 +20,13 @@ from fedmatch.site.storage.results import expand_site_run_id
 from fedmatch.site.storage.segments import create_audit_store, encode_line, read_audit_segments
 
 _ERASURE_KINDS = ("run-removal", "dataset-removal", "withdrawal")
+DENIAL_KIND, POLICY_KIND = "denial", "policy"
 
 
 class AuditEntry(msgspec.Struct, frozen=True, kw_only=True):
     time: datetime = msgspec.field(default_factory=lambda: datetime.now(UTC))
     kind: str
-    """What left: `catalog`, `scores`, `summary`, `labels`, `genes`, `alignment` or `populations`; or an erasure."""
+    """What left, as in docs/privacy.md; or an erasure, `DENIAL_KIND` or `POLICY_KIND`."""
     server: str
     """The server that received it. Like `recipient`, it is empty for an erasure."""
     recipient: str
@@ -46,6 +47,11 @@ class AuditEntry(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_erasure(self) -> bool:
         return self.kind in _ERASURE_KINDS
+
+    @property
+    def is_message(self) -> bool:
+        """Whether it describes something of a dataset that has left."""
+        return not self.is_erasure and self.kind not in (DENIAL_KIND, POLICY_KIND)
 
     def has_run(self, run_id: str) -> bool:
         return run_id == self.run_id or (self.kind == "withdrawal" and run_id in self.names)
@@ -83,6 +89,22 @@ def read_audit_entries(layout: SiteLayout) -> Iterator[AuditEntry]:
                 yield msgspec.json.decode(line, type=AuditEntry)
             except msgspec.DecodeError:
                 continue
+
+
+def select_audit_entries(
+    layout: SiteLayout, run_id: str | None, partner: str | None, since: datetime | None
+) -> Iterator[AuditEntry]:
+    """Yield the entries that meet every given condition. Those of `partner` are all entries of the runs with it."""
+    partner_run_ids = set[str | None]()
+    if partner is not None:
+        entries = read_audit_entries(layout)
+        partner_run_ids = {item.run_id for item in entries if partner in (item.recipient, item.content.get("partner"))}
+    for entry in read_audit_entries(layout):
+        run_ids = entry.names if entry.kind == "withdrawal" else filter(None, [entry.run_id])
+        if partner is not None and partner_run_ids.isdisjoint(run_ids):
+            continue
+        if (run_id is None or entry.has_run(run_id)) and (since is None or entry.time >= since):
+            yield entry
 
 
 def expand_audited_run_id(layout: SiteLayout, prefix: str) -> str:

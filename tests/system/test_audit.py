@@ -1,0 +1,82 @@
+"""What a steward learns from the audit log besides the messages, on real processes."""
+
+import json
+
+import pytest
+
+import fedmatch
+from fedmatch.errors import PolicyError
+from fedmatch.site.governance.audit import read_audit_entries
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.synthetic.writer import simulate_pair
+from tests.privacy.consortium import run_command
+from tests.system.commands import wait_until
+from tests.system.release_cluster import change_policy, complete_run, get_directory, serve_files
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    simulate_pair(directory := tmp_path_factory.mktemp("audit") / "data", 3000, 1, "balanced", thread_count=1)
+    with serve_files(directory) as cluster:
+        yield cluster
+
+
+def show_audit_log(cluster, *options):
+    return run_command("site", "audit", "--directory", get_directory(cluster, "rna"), *options)
+
+
+def list_entries(cluster, kind):
+    return [entry for entry in read_audit_entries(load_layout(get_directory(cluster, "rna"))) if entry.kind == kind]
+
+
+def test_each_edit_of_the_policy_has_one_entry_with_the_changed_keys(cluster):
+    count, path = (
+        len(wait_until(lambda: list_entries(cluster, "policy"))),
+        get_directory(cluster, "rna") / "policy.toml",
+    )
+    with change_policy(cluster, "rna", released_genes=("CD4", "CD8A"), dataset={"cells": {"partners": ["north"]}}):
+        wait_until(lambda: len(list_entries(cluster, "policy")) == count + 1)
+        assert 'Policy: released_genes = ["CD4", "CD8A"]; dataset.cells.partners = ["north"]\n' in show_audit_log(
+            cluster
+        )
+        cluster.stop_processes(["rna"])
+        cluster.start_processes(["rna"])
+        cluster.wait_until_ready()
+        path.write_text("released_genes = [")
+        wait_until(lambda: "Policy: missing or invalid" in show_audit_log(cluster))
+    wait_until(lambda: list_entries(cluster, "policy")[-1].digest == list_entries(cluster, "policy")[count - 1].digest)
+    assert [entry.names for entry in list_entries(cluster, "policy")[count : count + 2]] == [
+        ("released_genes", "dataset.cells.partners"),
+        (),
+    ]
+
+
+def test_refused_run_and_release_are_listed_once_with_their_parties(cluster):
+    client = fedmatch.Client(cluster.directory)
+    wait_until(lambda: all(site.datasets for site in client.get_overviews()[0].sites))
+    run_id = complete_run(client)
+    with change_policy(cluster, "rna", released_genes=(), partners=("protein",)):
+        for _ in range(2):
+            with pytest.raises(PolicyError):
+                client.impute_genes(run_id, "CD4")
+    plan = client.plan_run("protein", "rna")
+    with change_policy(cluster, "rna", partners=("north",)):
+        assert client.wait_for_run(client.submit_plan(plan, is_new=True).run_id).state == "refused"
+    release, run = list_entries(cluster, "denial")
+    assert run.content == {
+        "request": "run",
+        "reason": "the policy does not allow partner protein",
+        "partner": "protein",
+    }
+    expected = (
+        f"Refused (genes) run {run_id} of researcher with protein: the policy does not allow the release of gene CD4"
+    )
+    assert expected in show_audit_log(cluster, "--partner", "protein") and release.run_id == run_id
+
+    def list_kinds(*options):
+        return {json.loads(line)["kind"] for line in show_audit_log(cluster, "--json", *options).splitlines()}
+
+    assert list_kinds("--partner", "protein") == {"scores", "summary", "denial"} and not list_kinds(
+        "--partner", "north"
+    )
+    assert list_kinds("--since", "2000-01-01") == list_kinds() and not list_kinds("--since", "2999-01-01")
