@@ -15,6 +15,7 @@ import tempfile
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -32,8 +33,8 @@ from fedmatch.replication.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
 from fedmatch.site.state.log_segments import (
     AuditLineEntry,
     CheckpointEntry,
+    LogSegments,
     RecordEntry,
-    iterate_frames,
     merge_entries,
 )
 from fedmatch.site.storage.records import needs_mirror
@@ -158,8 +159,9 @@ class Recorder:
         self.role, self._is_site, self._payload_file = identity.role, identity.role == "site", payload_file
         self._call_ids = itertools.count(1)
         self._synchronous_level, self._flushes, self._log = None, FlushTracker(), LogTracker(describe_entry)
+        disk_fields = _read_disk(data_directory, directory / (config.mirror_directory or "mirror"))
         self.writer = RecordWriter(
-            identity.name, identity.role, deadline_seconds=config.round_deadline_seconds, **_read_disk(data_directory)
+            identity.name, identity.role, deadline_seconds=config.round_deadline_seconds, **disk_fields
         )
         with suppress(OSError):  # The disk may be full.
             create_directory(data_directory)
@@ -338,7 +340,7 @@ class Recorder:
         Connection.call, Connection.notify, Connection.serve = record_call, record_notify, record_serve
 
 
-def _read_disk(data_directory):
+def _read_disk(data_directory, mirror_directory):
     """Return the previous process on this disk and the records that it left, or nothing if the disk was changed.
 
     The ledger is read from a copy, so that the node itself recovers the original. An unreadable ledger on an unchanged
@@ -358,10 +360,9 @@ def _read_disk(data_directory):
             records = [
                 ledger.read_record(run_id) for (run_id,) in database.execute("SELECT run_id FROM runs").fetchall()
             ]
-        entries = [RecordEntry(record.run_id, record) for record in records]
-        for path in sorted(data_directory.glob("log/*.wal")):
-            entries += (frame.decode_entry() for frame in iterate_frames(path.stem, path.read_bytes()))
-        records = merge_entries(entries).values()
+        log = LogSegments(SimpleNamespace(data_directory=data_directory, mirror_directory=mirror_directory))
+        records += log.read_records().values()  # A fault may have damaged one copy of a site's log.
+        records = merge_entries(RecordEntry(record.run_id, record) for record in records).values()
         return {"previous_process_id": previous_process_id, "records": list(map(describe_record, records))}
     return {}
 

@@ -41,7 +41,12 @@ MUTATIONS = {
     "fsync of the log": (files._write_and_flush, "os.fdatasync(descriptor)", "pass", "unaudited arrays"),
     "directory entry of a segment": (files.write_at_offset, "sync_path(path.parent)", "pass", "unaudited arrays"),
     "mirror of the log": (log.WriteAheadLog._start_group, "in paths]", "in paths[:1] * 2]", "unaudited"),
-    "records of an applied segment": (SiteState._apply_segments, "list(records.values())", "[]", "committed record"),
+    "records of an applied segment": (
+        SiteState._apply_segments,
+        "self.records.update_index()",
+        "pass",
+        "committed record",
+    ),
     "checkpoints of an applied segment": (
         SiteState._apply_run_entries,
         "self.files.write_checkpoint(run_id, entry.checkpoint)",

@@ -12,13 +12,15 @@ from fedmatch.site.storage.records import SiteLedger
 class RecordView:
     """Has the readers of `Ledger`, which any thread may call. They return only what is durable.
 
-    Only the event loop changes `recent_records` and `cursors`.
+    Only the event loop changes `recent_records` and `cursors`, and evicts records.
     """
 
     def __init__(self, index: SiteLedger) -> None:
         self.index = index
         self.recent_records: dict[str, RunRecord] = {}
         """Those that the log has changed. Each includes the index's copy, and stays until the index has it."""
+        self._indexed_records: dict[str, RunRecord] = {}
+        """The state of each recent record that the index has."""
         self.cursors: dict[str, Cursor] = {}
         """By peer, those that the index lacks."""
         self._cursor_peers: set[str] = set()
@@ -48,11 +50,29 @@ class RecordView:
     def list_result_run_ids(self) -> set[str]:
         return self._update_run_ids(self.index.list_result_run_ids, lambda record: record.has_result)
 
+    def _list_unindexed_records(self) -> list[RunRecord]:
+        return [
+            record for key, record in self.recent_records.copy().items() if self._indexed_records.get(key) is not record
+        ]
+
+    def update_index(self) -> None:
+        """Give the index every record that is durable at the time of the call."""
+        records = self._list_unindexed_records()
+        for start in range(0, len(records), PAGE_RECORD_COUNT):
+            self.index.store_records(batch := records[start : start + PAGE_RECORD_COUNT])
+            self._indexed_records.update({record.run_id: record for record in batch})
+
+    def evict_records(self, is_in_use: Callable[[str], bool]) -> None:
+        for run_id, record in self._indexed_records.copy().items():
+            if not is_in_use(run_id) and self.recent_records.get(run_id, record) is record:
+                self.recent_records.pop(run_id, None)
+                del self._indexed_records[run_id]
+
     def read_page(self, cursor: Cursor, site: str | None, is_selected: Callable[[str], bool] = bool) -> Page:
-        """The last page also has the recent records. The cursor passes them only once they are in the index."""
-        recent = {run_id: record for run_id, record in self.recent_records.copy().items() if is_selected(run_id)}
+        """The last page also has the records that the index lacks. The cursor passes them only once they are in the index."""
+        recent = {record.run_id: record for record in self._list_unindexed_records() if is_selected(record.run_id)}
         if len(recent) > PAGE_RECORD_COUNT:
-            self.index.store_records(list(recent.values()))
+            self.update_index()
             recent.clear()
         page = self.index.read_page(cursor, site, is_selected)
         if not page.is_last:

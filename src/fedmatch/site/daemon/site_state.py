@@ -225,9 +225,9 @@ class SiteState:
             segments = self._select_due_segments(is_complete)
             if not (segments or (is_complete and (self.records.cursors or self.records.recent_records))):
                 return
-            records, cursors = self.records.recent_records.copy(), self.records.cursors.copy()
+            cursors = self.records.cursors.copy()
             try:
-                await self.call_in_thread(self._apply_segments, segments, records, cursors)
+                await self.call_in_thread(self._apply_segments, segments, cursors)
             except (FedmatchError, OSError) as error:
                 if str(error) != str(self._apply_error):
                     _LOGGER.error("cannot apply the log, which keeps its entries; it is retried: %s", error)
@@ -235,7 +235,7 @@ class SiteState:
                 await self._delete_empty_segments(segments)
             else:
                 self._apply_error = None
-                self._evict_entries(segments, records, cursors)
+                self._evict_entries(segments, cursors)
             self._notify_progress()
 
     async def _delete_empty_segments(self, segments: Sequence[Segment]) -> None:
@@ -245,14 +245,12 @@ class SiteState:
                 await self.call_in_thread(self._log.delete_files, segment)
             self._log.segments.remove(segment)
 
-    def _apply_segments(
-        self, segments: Sequence[Segment], records: Mapping[str, RunRecord], cursors: Mapping[str, Cursor]
-    ) -> None:
+    def _apply_segments(self, segments: Sequence[Segment], cursors: Mapping[str, Cursor]) -> None:
         """Every step can be repeated."""
         for segment in segments:
             if lines := tuple(entry.line for entry in segment.entries if isinstance(entry, AuditLineEntry)):
                 write_logged_lines(self._audit_store, segment.name, lines)
-        self.records.index.store_records(list(records.values()))
+        self.records.update_index()
         for peer_cursor in cursors.items():
             self.records.index.store_records([], peer_cursor)
         run_entries: dict[str, list[CheckpointEntry | AdmissionEntry]] = {}
@@ -280,9 +278,7 @@ class SiteState:
         if self._is_erased(run_id, record):
             self.files.delete_checkpoints(run_id)
 
-    def _evict_entries(
-        self, segments: Sequence[Segment], records: Mapping[str, RunRecord], cursors: Mapping[str, Cursor]
-    ) -> None:
+    def _evict_entries(self, segments: Sequence[Segment], cursors: Mapping[str, Cursor]) -> None:
         for segment in segments:
             self._log.segments.remove(segment)
         entries = [entry for segment in self._log.segments for entry in segment.entries]
@@ -292,10 +288,7 @@ class SiteState:
             if isinstance(entry, CheckpointEntry):
                 checkpoints.setdefault(entry.run_id, {})[entry.checkpoint.version] = entry.checkpoint
         self._checkpoints = checkpoints
-        for run_id, record in records.items():
-            is_in_use = run_id in self._pin_counts or run_id in self._checkpoints
-            if self.records.recent_records[run_id] is record and not is_in_use:
-                del self.records.recent_records[run_id]
+        self.records.evict_records(lambda run_id: run_id in self._pin_counts or run_id in self._checkpoints)
         for peer, cursor in cursors.items():
             if self.records.cursors.get(peer) is cursor:
                 del self.records.cursors[peer]
