@@ -7,6 +7,7 @@ that changes it, so copies can be exchanged in any order and any number of times
 import enum
 from collections.abc import Callable
 from functools import lru_cache
+from operator import attrgetter
 from typing import Annotated, Literal
 
 import msgspec
@@ -257,6 +258,9 @@ class RunRecord(SignedRun, frozen=True):
         return self.commits[round_index - 1].version if round_index else compute_spec_digest(self.request.spec)
 
 
+_get_fields_besides_commits = attrgetter(*(name for name in RunRecord.__struct_fields__ if name != "commits"))
+
+
 def compute_run_id(request_body: bytes) -> str:
     return compute_digest(request_body)[:RUN_ID_LENGTH]
 
@@ -271,6 +275,10 @@ def merge_records(stored: RunRecord | None, received: RunRecord) -> RunRecord:
     """Return a record with everything that `stored` and `received` know; on a tie, `stored` wins."""
     if stored is None or stored is received:
         return received
+    if _get_fields_besides_commits(stored) == _get_fields_besides_commits(received):  # As in every round of a run.
+        shorter, longer = (stored, received) if len(stored.commits) < len(received.commits) else (received, stored)
+        if longer.commits[: len(shorter.commits)] == shorter.commits:
+            return longer
     if stored.run_id != received.run_id:
         raise ValueError(f"cannot merge the records of runs {stored.run_id} and {received.run_id}")
     decided = min(stored, received, key=_rank_outcome)

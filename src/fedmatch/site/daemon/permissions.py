@@ -1,6 +1,7 @@
 """Remembers what the policy, the tombstones and the revocations allow, for as long as none of them changes."""
 
 import math
+import os
 import time
 from collections.abc import Awaitable, Callable, Hashable
 from pathlib import Path
@@ -22,9 +23,9 @@ _MAX_AGE_SECONDS = 5.0
 _Result = TypeVar("_Result")
 
 
-def _read_change_time(path: Path) -> tuple[int, int] | None:
+def _read_change_time(path: str) -> tuple[int, int] | None:
     try:
-        status = path.stat()
+        status = os.stat(path)  # noqa: PTH116 (pathlib doubles the cost)
     except FileNotFoundError:
         return None
     return status.st_ino, status.st_ctime_ns
@@ -42,7 +43,7 @@ def create_input_reader(layout: SiteLayout, registry: DatasetRegistry) -> Callab
 
     That is enough, because the first copy of every tombstone is there.
     """
-    paths = [layout.directory / name for name in (*DIRECTORY_NAMES, REQUEST_DIRECTORY_NAME)]
+    paths = [str(layout.directory / name) for name in (*DIRECTORY_NAMES, REQUEST_DIRECTORY_NAME)]
     credentials = load_credentials(layout.directory)
 
     def read_inputs() -> object:

@@ -69,7 +69,7 @@ class RecordView:
                 del self._indexed_records[run_id]
 
     def read_page(self, cursor: Cursor, site: str | None, is_selected: Callable[[str], bool] = bool) -> Page:
-        """The last page also has the records that the index lacks. The cursor passes them only once they are in the index."""
+        """The last page also has the records that the index lacks. The cursor passes them once it has them."""
         recent = {record.run_id: record for record in self._list_unindexed_records() if is_selected(record.run_id)}
         if len(recent) > PAGE_RECORD_COUNT:
             self.update_index()

@@ -8,7 +8,6 @@ import asyncio
 import logging
 import math
 import time
-from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
@@ -73,7 +72,7 @@ class SiteState:
         self._checkpoints: dict[str, dict[str, Checkpoint]] = {}
         """Those in the log, by run and version."""
         self._admitted_run_ids: set[str] = set()
-        self._pin_counts = Counter[str]()
+        self._pin_counts = dict[str, int]()
         """A record stays in memory while a transaction may merge with it."""
         self._deciding_run_ids: set[str] = set()
         """The runs with an outcome in flight."""
@@ -173,7 +172,9 @@ class SiteState:
         try:
             yield transaction
         finally:
-            self._pin_counts -= Counter(transaction.pinned_run_ids)
+            for run_id in transaction.pinned_run_ids:
+                if (count := self._pin_counts.pop(run_id)) > 1:
+                    self._pin_counts[run_id] = count - 1
 
     async def _wait_for_progress(self) -> None:
         await self._has_progress.wait()
@@ -306,10 +307,10 @@ class Transaction:
 
     async def load_records(self, run_ids: Collection[str]) -> None:
         """Call it before `get_record` and `stage_record`."""
-        new_ids = set(run_ids) - self.pinned_run_ids
-        self.pinned_run_ids |= new_ids
-        self._state._pin_counts.update(new_ids)
-        records = self._state.records
+        records, pin_counts = self._state.records, self._state._pin_counts
+        for run_id in set(run_ids) - self.pinned_run_ids:
+            self.pinned_run_ids.add(run_id)
+            pin_counts[run_id] = pin_counts.get(run_id, 0) + 1
         if ids := [key for key in run_ids if key not in records.recent_records and key not in self._indexed_records]:
             self._indexed_records |= await self._state.call_disk(lambda: {key: records.read_record(key) for key in ids})
 
