@@ -9,6 +9,7 @@ from fedmatch.assignment.state import AuctionState, get_root, sift_down
 from fedmatch.numerics.kernels import compile_borrowing, compile_inlined, compile_kernel
 
 _SLOT_BITS = 6
+_GROUP_SIZE = 32  # These bidders rank their candidates together, one in each lane.
 
 
 @compile_inlined
@@ -22,6 +23,74 @@ def _find_top_two(candidates: Candidates, entry: Integer, prices: Array) -> tupl
 
 
 @compile_borrowing
+def _rank_group(candidates: Candidates, prices: Array, entries: Array, scores: Array) -> None:
+    """Write what `_find_top_two` returns for `entries` to the three last rows of `scores`, an int16[(row, entry)]."""
+    targets, weights = candidates.targets.reshape(-1), candidates.weights.reshape(-1)
+    for lane in range(len(entries)):  # This short loop only overlaps the cache misses.
+        index = np.uint64(np.int64(np.uint32(entries[lane])) * CANDIDATE_COUNT)
+        scores[lane] = targets[index] + weights[index]
+    for lane in range(len(entries)):
+        start = np.int64(np.uint32(entries[lane])) * CANDIDATE_COUNT
+        for slot in range(CANDIDATE_COUNT):
+            index = np.uint64(start + slot)
+            scores[np.uint64(slot * _GROUP_SIZE + lane)] = weights[index] - prices[targets[index]]
+    for lane in range(_GROUP_SIZE):
+        best_slot = first = second = np.int16(0)
+        for slot in range(CANDIDATE_COUNT):
+            score = scores[np.uint64(slot * _GROUP_SIZE + lane)]
+            best_slot = np.int16(slot) if score > first else best_slot
+            first, second = max(first, score), max(second, min(first, score))
+        output = CANDIDATE_COUNT * _GROUP_SIZE + lane
+        scores[np.uint64(output)], scores[np.uint64(output + _GROUP_SIZE)] = best_slot, first
+        scores[np.uint64(output + 2 * _GROUP_SIZE)] = second
+
+
+@compile_inlined
+def _place_bid(bidders: AuctionState, targets: AuctionState, entry: Integer, slot: int, dual: int) -> int:
+    """Match `entry` with its candidate `slot`, and return the entry that it displaces, or -1."""
+    target = np.uint32(get_root(targets, bidders.candidates.targets[entry, slot]))
+    displaced = targets.partners[target]
+    bidders.duals[entry], targets.duals[target] = dual, bidders.candidates.weights[entry, slot] - dual
+    bidders.partners[entry], targets.partners[target] = target, entry
+    if displaced >= 0:
+        bidders.partners[displaced] = -1
+    if len(targets.members) and targets.labels[target] >= 0:
+        sift_down(bidders, targets, targets.labels[target], np.int64(0))
+    return int(displaced)
+
+
+@compile_borrowing
+def _run_rounds(
+    bidders: AuctionState,
+    targets: AuctionState,
+    queue: Array,
+    epsilon: int,
+    staleness: int,
+    round_count: int,
+    scores: Array,
+) -> None:
+    count, candidates = len(queue), bidders.candidates
+    ranks = scores[CANDIDATE_COUNT * _GROUP_SIZE :].reshape(3, _GROUP_SIZE)
+    for _ in range(round_count):
+        stop, count = count, 0
+        for start in range(0, stop, _GROUP_SIZE):
+            group = queue[start : min(start + _GROUP_SIZE, stop)]
+            _rank_group(candidates, targets.duals, group, scores)
+            for lane in range(len(group)):
+                entry = np.uint32(group[lane])
+                slot, best, second = ranks[0, lane], ranks[1, lane], ranks[2, lane]
+                # Prices only rise, so an outdated second score only makes the bid smaller.
+                if best != candidates.weights[entry, slot] - targets.duals[candidates.targets[entry, slot]]:
+                    slot, best, second = _find_top_two(candidates, entry, targets.duals)
+                bound = candidates.bounds[entry]
+                if best == 0 and bound == 0:
+                    bidders.duals[entry] = 0
+                elif best > 0 and best >= bound - staleness:
+                    dual = max(max(second, min(bound, best)) - epsilon, 0)
+                    queue[count] = displaced = _place_bid(bidders, targets, entry, slot, dual)
+                    count += displaced >= 0
+
+
 def place_bids(
     bidders: AuctionState, targets: AuctionState, queue: Array, epsilon: int, staleness: int, round_count: int
 ) -> None:
@@ -29,24 +98,8 @@ def place_bids(
 
     An entry whose bound exceeds its best candidate by more than `staleness` stays active without a bid.
     """
-    count, candidates = len(queue), bidders.candidates
-    for _ in range(round_count):
-        stop, count = count, 0
-        for position in range(stop):
-            entry = np.uint32(queue[position])
-            (slot, best, second), bound = _find_top_two(candidates, entry, targets.duals), candidates.bounds[entry]
-            if best == 0 and bound == 0:
-                bidders.duals[entry] = 0
-            elif best > 0 and best >= bound - staleness:
-                target = np.uint32(get_root(targets, candidates.targets[entry, slot]))
-                dual, displaced = max(max(second, min(bound, best)) - epsilon, 0), targets.partners[target]
-                bidders.duals[entry], targets.duals[target] = dual, candidates.weights[entry, slot] - dual
-                bidders.partners[entry], targets.partners[target] = target, entry
-                if displaced >= 0:
-                    bidders.partners[displaced], queue[count] = -1, displaced
-                    count += 1
-                if targets.labels[target] >= 0:
-                    sift_down(bidders, targets, targets.labels[target], np.int64(0))
+    scores = np.zeros((CANDIDATE_COUNT + 3) * _GROUP_SIZE, np.int16)
+    _run_rounds(bidders, targets, queue, epsilon, staleness, round_count, scores)
 
 
 @compile_borrowing

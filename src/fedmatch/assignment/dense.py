@@ -10,6 +10,7 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.assignment.products import (
     BLOCK_SIZE,
+    DIMENSION,
     MAX_DOT,
     MAX_SHIFT_COUNT,
     WIDTH,
@@ -28,7 +29,7 @@ from fedmatch.assignment.products import (
 )
 from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing
 
-MAX_DENSE_DIMENSION = 512
+MAX_DENSE_DIMENSION = DIMENSION * (MAX_SHIFT_COUNT // WIDTH)
 MAX_COST = 6000
 """In magnitude. It keeps every difference of a dot product and a price within int16."""
 EPSILON = 8

@@ -6,7 +6,7 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.assignment.partition import partition_vectors
-from fedmatch.assignment.products import BLOCK_SIZE, DIMENSION, compute_biases, compute_dot, pack_blocks, pad_vectors
+from fedmatch.assignment.products import BIAS, BLOCK_SIZE, DIMENSION, WORD_COUNT, pack_blocks
 from fedmatch.numerics.kernels import compile_borrowing
 
 
@@ -28,39 +28,61 @@ class BlockIndex(NamedTuple):
 
 
 @compile_borrowing
-def _measure_blocks(vectors: Array, block_sizes: Array, centroids: Array, measures: Array) -> None:
+def _gather_blocks(source: Array, order: Array, entries: Array, target: Array) -> None:
+    for position in range(len(order)):
+        row, entry = source[np.uint32(order[position])], np.uint32(entries[position])
+        target[entry, 0], target[entry, 1] = row[0], row[1]
+
+
+@compile_borrowing
+def _measure_blocks(blocks: Array, block_sizes: Array, centroids: Array, measures: Array) -> None:
+    """Write each block's centroid, and each entry's bias, square and dot product with that centroid.
+
+    Rounding a centroid towards 0 keeps its norm within the limit.
+    """
     for block in range(len(block_sizes)):
-        centroid = centroids[block]
-        centroid_square = compute_dot(centroid, centroid)
-        for entry in range(block * BLOCK_SIZE, block * BLOCK_SIZE + block_sizes[block]):
-            square, dot = compute_dot(vectors[entry], vectors[entry]), compute_dot(vectors[entry], centroid)
-            measures[0, entry], measures[1, entry] = square, square - 2 * dot + centroid_square
-            measures[2, entry] = dot - centroid_square
+        start = block * BLOCK_SIZE
+        biases, squares, dots = measures[0, start:], measures[1, start:], measures[2, start:]
+        for word in range(WORD_COUNT):
+            lanes, first_sum, second_sum = blocks[block, word * BLOCK_SIZE :], np.int32(0), np.int32(0)
+            for lane in range(BLOCK_SIZE):
+                first_sum = np.int32(first_sum + (lanes[lane] & 255) - BIAS)
+                second_sum = np.int32(second_sum + (lanes[lane] >> 8) - BIAS)
+            means = np.int32(first_sum / block_sizes[block]), np.int32(second_sum / block_sizes[block])
+            centroids[block, 2 * word], centroids[block, 2 * word + 1] = means
+            for lane in range(BLOCK_SIZE):
+                first, second = np.int32((lanes[lane] & 255) - BIAS), np.int32((lanes[lane] >> 8) - BIAS)
+                biases[lane] += BIAS * (first + second)
+                squares[lane] += first * first + second * second
+                dots[lane] += first * means[0] + second * means[1]
 
 
 def build_index(vectors: Array) -> tuple[BlockIndex, Array, Array]:
     """Return the index of the int8 `vectors`, its ascending entries without the padding, and their rows."""
     order, block_sizes = partition_vectors(vectors)
-    block_count, entries = len(block_sizes), np.flatnonzero(np.arange(BLOCK_SIZE) < block_sizes[:, None])
+    block_count, is_entry = len(block_sizes), np.arange(BLOCK_SIZE) < block_sizes[:, None]
+    entries = np.flatnonzero(is_entry).astype(np.int32)
     padded = np.zeros((block_count * BLOCK_SIZE + 1, DIMENSION), np.int8)
-    padded.view("V16")[entries] = vectors.view("V16")[order]
-    sums = np.einsum("blx->bx", padded[:-1].reshape(block_count, BLOCK_SIZE, DIMENSION), dtype=np.int16)
-    # Rounding towards 0 keeps a centroid's norm within the limit.
-    centroids = pad_vectors(sums / block_sizes[:, None], block_count + -block_count % BLOCK_SIZE, slice(block_count))
-    measures = np.zeros((3, len(padded)), np.int32)
-    _measure_blocks(padded, block_sizes, centroids, measures)
+    _gather_blocks(vectors.view(np.int64), order, entries, padded.view(np.int64))
+    blocks, measures = pack_blocks(padded[:-1]), np.zeros((3, len(padded)), np.int16)
+    centroids = np.zeros((block_count + -block_count % BLOCK_SIZE, DIMENSION), np.int8)
+    _measure_blocks(blocks.view(np.uint16), block_sizes, centroids, measures)
+    centroid_squares = np.einsum("bx,bx->b", centroids, centroids, dtype=np.int32)
+    squares, dots = measures[1:, :-1].reshape(2, block_count, BLOCK_SIZE)
+    projections = dots - centroid_squares[:block_count, None]
+    square_distances = (squares - projections - dots) * is_entry
     index = BlockIndex(
         vectors=padded,
         words=padded.view(np.uint16),
-        biases=compute_biases(padded),
-        squares=measures[0],
-        square_distances=measures[1],
-        projections=measures[2],
-        blocks=pack_blocks(padded[:-1]),
+        biases=measures[0],
+        squares=measures[1],
+        square_distances=np.append(square_distances, np.int32(0)),
+        projections=projections.ravel(),
+        blocks=blocks,
         centroid_words=centroids.view(np.uint16),
         centroid_blocks=pack_blocks(centroids),
-        centroid_squares=np.einsum("bx,bx->b", centroids, centroids, dtype=np.int32),
-        radii=np.sqrt(measures[1, :-1].reshape(block_count, BLOCK_SIZE).max(axis=1)).astype(np.int32) + 1,
-        mean_square_distance=int(measures[1].sum()) // len(entries) + 1,
+        centroid_squares=centroid_squares,
+        radii=np.sqrt(square_distances.max(axis=1)).astype(np.int32) + 1,
+        mean_square_distance=int(square_distances.sum()) // len(entries) + 1,
     )
-    return index, entries.astype(np.int32), order
+    return index, entries, order

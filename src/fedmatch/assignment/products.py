@@ -23,7 +23,7 @@ BLOCK_SIZE = 128
 WIDTH = BLOCK_SIZE // 4
 BIAS, WORD_BIAS = 128, 0x8080
 BUCKET_COUNT = 16
-MAX_SHIFT_COUNT = 1024
+MAX_SHIFT_COUNT = 512
 _HALF_SIZE = MAX_SHIFT_COUNT + 2 * WIDTH
 
 # Kernels pass np.int64(0) for 0, because numba compiles a callee again for each literal argument.

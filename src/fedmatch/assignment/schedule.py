@@ -10,9 +10,9 @@ from fedmatch.assignment.dense import solve_densely
 from fedmatch.assignment.pruning import EXACT_SCALE
 from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, ScanSettings
 
-_SETTINGS = PassSettings(epsilon=7, scale=4, depth=138, staleness=138, round_count=400, wave_count=1)
+_SETTINGS = PassSettings(epsilon=7, scale=4, depth=138, staleness=138, round_count=600, wave_count=1)
 _SMALL_SIDE_SIZE = 30_000  # The scale grows by this over a side's size, as its blocks widen.
-_FIRST_ROUND_COUNTS = (12, 36, 100)  # Short first passes keep one side's bids from shifting all prices.
+_FIRST_ROUND_COUNTS = (16, 60)  # Short first passes keep one side's bids from shifting all prices.
 _FIRST_RESCAN_INDEX = 2
 _PHASE_LENGTH, _MAX_PHASE_COUNT = 12, 20
 _EPSILON_FACTOR, _MAX_FACTOR = 4, 64
@@ -22,7 +22,7 @@ _DENSE_EPSILONS = (448, 56, 7)
 _PRICE_DISCOUNT = 35  # First prices that are too high take longer to correct than those that are too low.
 
 # A phase ends at one of these values of `Auction.compute_excess`. If it ends above `_MAX_EXCESS`, it has stalled.
-_EXCESS, _COARSE_EXCESS, _MAX_EXCESS = 17.0, 2.3, 23.0
+_EXCESS, _COARSE_EXCESS, _MAX_EXCESS = 12.0, 2.3, 23.0
 # Both limits for each repair. The first only finds missed candidates; the others also escalate for a few bidders.
 REPAIR_EXCESSES = ((10.0, _MAX_EXCESS), (4.0, 4.0), (2.0, 4.0))
 

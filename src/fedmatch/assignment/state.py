@@ -61,7 +61,8 @@ def find_classes(words: Array, entries: Array) -> tuple[Array, Array, Array]:
 @compile_inlined
 def get_root(state: AuctionState, entry: int) -> int:
     """Return the first member of the class of `entry`, or `entry` if it has none."""
-    return entry if state.labels[entry] < 0 else state.members[state.offsets[state.labels[entry]]]
+    label = state.labels[entry] if len(state.members) else -1
+    return entry if label < 0 else state.members[state.offsets[label]]
 
 
 @compile_borrowing

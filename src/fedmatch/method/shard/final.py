@@ -39,21 +39,22 @@ _DOUBT_WIDTH = 0.05
 
 
 @compile_kernel
-def _normalize_vectors(values: Array) -> Array:
+def _normalize_vectors(values: Array, is_kept: Array) -> Array:
+    """Return the leading axes for the solver, or zeros. Cells choose among the pairs with all axes."""
     vectors = np.empty((len(values), DIMENSION), np.int8)
     for row in range(len(values)):
-        factor = np.float32(VECTOR_NORM) / np.sqrt(np.float32(max(compute_dot(values[row], values[row]), 1)))
+        factor = np.float32(VECTOR_NORM * is_kept[row]) / np.sqrt(
+            np.float32(max(compute_dot(values[row], values[row]), 1))
+        )
         for axis in range(DIMENSION):
             vectors[row, axis] = np.int32(np.rint(np.float32(values[row, axis]) * factor))
     return vectors
 
 
 def _assign_rows(protein: Array, rna: Array) -> Assignment:
-    """Pair the nonzero rows of two int8 embeddings, by their leading axes. Cells choose among the pairs with all."""
-    protein, rna = _normalize_vectors(protein), _normalize_vectors(rna)
-    best_dots = find_best_dots(
-        protein[np.flatnonzero(np.bitwise_or(*protein.view(np.int64).T))[:_THRESHOLD_SAMPLE_SIZE]], rna
-    )
+    """Pair the nonzero rows of two int8 embeddings."""
+    nonzero_rows = np.flatnonzero(np.bitwise_or(*protein.view(np.int64).T))
+    best_dots = find_best_dots(protein[nonzero_rows[:_THRESHOLD_SAMPLE_SIZE]], rna)
     median_dot = float(np.median(best_dots)) if len(best_dots) else 0.0
     threshold = round(max(0.0, UNIT - _THRESHOLD_FACTOR * max(UNIT - median_dot, 0.01 * UNIT)))
     return solve_assignment(protein, rna, threshold)
@@ -109,7 +110,7 @@ def match_all_metacells(summaries: list[Arrays], overlap: Overlap) -> Matching:
         uses_declarations = overlap.is_declared and bool(masks.any())
         supports.append(estimate_support(compared[index], compared[1 - index], agreement, uses_declarations))
         is_matched.append((supports[-1] >= METHOD.min_support) & find_selected_partners(own, partner, agreement))
-        vectors.append(directions[index] * is_matched[-1][summary["populations"], None])
+        vectors.append(_normalize_vectors(directions[index], is_matched[-1].take(summary["populations"])))
         selected = summary["populations"][is_selected]
         is_supported = supports[-1][selected] >= METHOD.min_support
         metrics[f"{side}_unmatched_counts"] = [

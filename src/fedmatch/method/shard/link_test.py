@@ -217,6 +217,12 @@ def _score_permutation(protein: _Side, rna: _Side, order: Array, statistics: Arr
         statistics[3] -= compute_scalar_logarithm(np.float32(1) - value * value)
 
 
+@compile_kernel
+def _score_permutations(protein: _Side, rna: _Side, orders: Array, statistics: Array) -> None:
+    for index in range(len(orders)):
+        _score_permutation(protein, rna, orders[index], statistics[index])
+
+
 def _draw_permutations(seed: int, count: int, size: int, column_count: int) -> Array:
     """Return int64[1 + count, size, column_count]: the identity and `count` random permutations in each column."""
     keys = (draw_uniform([seed], count + 1, size, column_count) * 2**56).astype(np.int64)
@@ -280,11 +286,10 @@ def run_link_test(shares: list[Array], links: list[Array]) -> LinkTest:
     """
     links = merge_repeated_links(links)
     protein, rna = map(_describe_side, shares, _limit_links(merge_correlated_links(links)))
-    permutations = _draw_permutations(0, _PERMUTATION_COUNT, len(protein.links), 1)[:, :, 0]
-    statistics, start = np.empty((len(permutations), len(_STATISTIC_WEIGHTS)), np.float32), 0
-    for stop in (_FIRST_PERMUTATION_COUNT + 1, len(permutations)):
-        for index in range(start, stop):
-            _score_permutation(protein, rna, permutations[index], statistics[index])
+    statistics, start = np.empty((_PERMUTATION_COUNT + 1, len(_STATISTIC_WEIGHTS)), np.float32), 0
+    for stop in (_FIRST_PERMUTATION_COUNT + 1, len(statistics)):
+        permutations = _draw_permutations(0, stop - 1, len(protein.links), 1)[start:, :, 0]
+        _score_permutations(protein, rna, permutations.copy(), statistics[start:stop])
         scores = _standardize(transform_rows(_standardize(statistics[:stop]), np.array(_STATISTIC_WEIGHTS)[:, None]))
         observed, ranked, start = float(scores[0, 0]), np.sort(scores[1:, 0])[::-1], stop
         if observed > ranked[0] + _DECISIVE_MARGIN:
