@@ -8,7 +8,8 @@ from operator import attrgetter
 import numpy as np
 import pytest
 
-from fedmatch.assignment.solver import UNIT, solve_assignment
+from fedmatch.assignment.dense import solve_densely
+from fedmatch.assignment.solver import UNIT
 from fedmatch.errors import FedmatchError, InputError, UnavailableError
 from fedmatch.protocol import api
 from fedmatch.protocol.records import RunCommand
@@ -215,9 +216,10 @@ def test_worst_case_solve_is_bounded_and_runs_in_a_process_that_can_be_killed(cl
     """scipy 26147: a layered graph with two vertices a level took exponential time, and ignored signals."""
     level_count = 128
     levels = np.repeat(np.arange(level_count), 2)
-    rows = np.eye(level_count + 1)[levels] * 2048
-    columns = (np.eye(level_count + 1)[levels] + np.eye(level_count + 1)[levels + 1]) * 1448
-    assert len(solve_assignment(rows.astype(np.int16), columns.astype(np.int16), UNIT // 2).rows) == len(rows)
+    rows = np.eye(level_count + 1)[levels] * 110
+    columns = (np.eye(level_count + 1)[levels] + np.eye(level_count + 1)[levels + 1]) * 78
+    (_, partners), _ = solve_densely(rows.astype(np.int8), columns.astype(np.int8), UNIT // 2, (448, 56, 7))
+    assert sorted(partners) == list(range(len(rows)))
 
     with cluster.nodes["shard-1"].hold_messages("request", "Solve") as list_held_runs:
         run_id = submit_run(cluster)
