@@ -40,6 +40,11 @@ counts for 1 s at most, or a tenth of the servers being unreachable would take a
 |---|---|---|
 | Pulls a link, 12 servers that start 50 ms apart (simulator) | 11.6 | 10.4 |
 | The same with 48 servers | 20.6 | 9.9 |
+| 12 sites start against 132 servers, all on three cores: until ready | not within 150 s | 88 s |
+| Dials that timed out meanwhile | 1,859 | 142 |
+
+The last two rows are one attempt each, with real processes on a machine with a load average of 50 to 100. They show the
+mechanism, and no time that separate machines would need.
 
 The pages still carry the whole sets of sites. With the bounded rate, sending only changes was not needed.
 

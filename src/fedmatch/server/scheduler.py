@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import time
 from collections import Counter
@@ -66,16 +67,23 @@ class Scheduler:
         await asyncio.gather(self._repeat_passes(), self._activate_replays())
 
     async def _repeat_passes(self) -> None:
+        """A burst changes something every few milliseconds, so a driven run is examined at most once in a tick."""
+        full_pass_time = -math.inf
         while True:
             self._is_changed.clear()
             start_time = time.monotonic()
             self._announce_status()
             self.balancer.reassign_shards()
             self.shards.dispatch_waiters()
-            self._admit_runs([run for run in list(self.runs.active.values()) if self._schedule_run(run)])
-            is_retry_due = any(run.retry_time > start_time for run in self.runs.active.values())
+            runs = list(self.runs.active.values())
+            if start_time >= full_pass_time + _TICK_SECONDS:
+                full_pass_time = start_time
+            else:
+                runs = [run for run in runs if run.driver is None or run.record.is_stopped]
+            self._admit_runs([run for run in runs if self._schedule_run(run)])
+            is_pass_due = start_time > full_pass_time or any(run.retry_time > start_time for run in runs)
             await asyncio.sleep(_PASS_DELAY_SECONDS * len(self.runs.active))
-            await wait_for_event(self._is_changed, _TICK_SECONDS if is_retry_due else _IDLE_TICK_SECONDS)
+            await wait_for_event(self._is_changed, _TICK_SECONDS if is_pass_due else _IDLE_TICK_SECONDS)
 
     def _announce_status(self) -> None:
         is_ledger_available, now = self.runs.describe_ledger_fault() is None, time.monotonic()
