@@ -20,6 +20,8 @@ MAX_ROUND_COUNT = 64
 MAX_NOTICE_COUNT = 1024
 MAX_DELIVERY_COUNT = 4096
 _MAX_CONCLUSIVE_P_VALUE = 0.05
+_REPLAY_DELAY_SECONDS = 10.0
+"""A replay yields to the runs that are submitted this much later, but not to all, so that it cannot starve."""
 RUN_ID_LENGTH = 24
 RUN_ID_PATTERN = rf"\A[0-9a-f]{{{RUN_ID_LENGTH}}}\Z"
 
@@ -250,6 +252,10 @@ class RunRecord(SignedRun, frozen=True):
     def additions(self) -> tuple[object, ...]:
         """What any node can add at any time, and every other holder of the record has to learn at once."""
         return self.cancellation, self.tombstone, self.has_conflict, self.signed_notices, self.deliveries
+
+    def get_queue_time(self, now: float) -> float:
+        """Return the Unix time by which a queue orders the run, if that enters it `now`."""
+        return now + _REPLAY_DELAY_SECONDS if self.has_result else self.submitted_at
 
     def add_notice(self, signed_notice: Signed) -> "RunRecord":
         return msgspec.structs.replace(self, signed_notices=_merge_notices(self.signed_notices, (signed_notice,)))

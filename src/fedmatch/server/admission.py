@@ -49,7 +49,7 @@ class Admission:
 
     def sort_runs(self, runs: Iterable[ActiveRun]) -> list[ActiveRun]:
         """Researchers take turns, and so do the pairs of sites of one researcher. Otherwise the oldest run is first."""
-        by_age = sorted(runs, key=lambda run: run.record.submitted_at)
+        by_age = sorted(runs, key=lambda run: run.queue_time)
         return self._interleave_runs(self._interleave_runs(by_age, _get_queue_key), _get_researcher_key)
 
     def _interleave_runs(self, runs: list[ActiveRun], get_key: Callable[[RunRequest], Hashable]) -> list[ActiveRun]:

@@ -67,12 +67,14 @@ class ActiveRun:
     """The length of the commits after the last one that this process has made, until a site is known to hold it."""
     outcome_replies: dict[str, SiteReply] = field(default_factory=dict)
     """Each site's last reply to the driver while that settled the outcome."""
+    queue_time: float = field(init=False)
     solve_context: SolveContext = field(init=False)
     progress: asyncio.Event = field(default_factory=asyncio.Event)
     """Set, and replaced, when the record changes."""
     is_settled: asyncio.Event = field(default_factory=asyncio.Event)
 
     def __post_init__(self) -> None:
+        self.queue_time = self.record.get_queue_time(time.time())
         self.solve_context = SolveContext(self.record.request.researcher)
 
     def update_record(self, record: RunRecord) -> None:

@@ -44,6 +44,7 @@ class Lease:
     connection: Hashable
     record: RunRecord
     footprint: Footprint
+    request_time: float = 0.0
 
 
 class Admission:
@@ -96,7 +97,7 @@ class Admission:
 
         def get_rank(lease: Lease) -> tuple[float, ...]:
             researcher, pair = _get_keys(lease.record.request)
-            return weights[researcher], weights[researcher, pair], lease.record.submitted_at
+            return weights[researcher], weights[researcher, pair], lease.record.get_queue_time(lease.request_time)
 
         return min((lease for lease in self._waiters if self._has_capacity(lease, weights)), key=get_rank, default=None)
 

@@ -86,7 +86,7 @@ class RunQueue:
         if message.record.is_stopped or connection.is_closed or self._host.site not in request.sites:
             on_decision(True)  # Nothing will be computed, so no capacity is needed.
         else:
-            lease = Lease(connection, message.record, self._estimate_footprint(request))
+            lease = Lease(connection, message.record, self._estimate_footprint(request), time.time())
             self.admission.request_lease(lease, on_decision, is_blocking=message.is_blocking)
 
     def _estimate_footprint(self, request: RunRequest) -> Footprint:

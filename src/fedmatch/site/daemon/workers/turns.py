@@ -14,7 +14,7 @@ _Result = TypeVar("_Result")
 
 
 class _Turn(NamedTuple):
-    submitted_at: float
+    queue_time: float
     sequence: int
     run_id: str
     grant: asyncio.Future[None]
@@ -42,7 +42,7 @@ class TurnQueue:
     def submit_call(self, record: RunRecord, function: Callable[[], Awaitable[_Result]]) -> asyncio.Task[_Result]:
         """Return the task that calls `function` in its turn. The caller may abandon it."""
         grant = asyncio.get_running_loop().create_future()
-        turn = _Turn(record.submitted_at, next(self._sequence), record.run_id, grant)
+        turn = _Turn(record.get_queue_time(time.time()), next(self._sequence), record.run_id, grant)
 
         async def execute_call() -> _Result:
             await grant
