@@ -29,7 +29,34 @@ up to 0.001 overall for genes and loses 0.004 for the proteins of `mimitou`; 12 
 The pairs cost 0.001 against the sender's sizes. They are safer: a population that no cell was matched to, such as an absent lineage, has an arbitrary direction
 and must get no weight. It need not leave either.
 
+With the method of 0.5.0 and three seeds, a sharpness of 8 left three targets within types at or below their limit. The averaging blurs each population with its neighbours, so one
+correction, `2 P - average(P)`, gains more than any sharpness. The error of the three rarest types' means does not rise.
+
+| Sharpness | Genes, `teaseq` | Genes, `mimitou` | Proteins, `teaseq` | Proteins, `mimitou` |
+|---|---|---|---|---|
+| 8 | 0.278 / 0.062 | 0.328 / 0.095 | 0.582 / 0.231 | 0.803 / 0.411 |
+| 6 | 0.279 / 0.063 | 0.328 / 0.097 | 0.581 / 0.231 | 0.800 / 0.415 |
+| **6, corrected** | 0.278 / 0.063 | 0.330 / 0.100 | 0.581 / 0.234 | 0.806 / 0.425 |
+| 8, corrected | 0.276 / 0.062 | 0.329 / 0.098 | 0.580 / 0.232 | 0.808 / 0.420 |
+
+The benchmark has other site secrets, and gives up to 0.014 less. All variants were chosen on the same two datasets.
+
 ## Exact pool means
 
 Floors at the level of a population would take one pass and no pools. But the result minus the average of the pool means, which links and releases by name give, would be
 the suppressed cells' signal, at times of one cell. Profiles therefore average the same pool means, and their cost is that of 60,000 meta-cells for each gene.
+
+The target was 30 core-s for 5,000 genes, and is missed. These are CPU times for a million cells on a machine with a load of 50 to 80; all steps keep every byte.
+
+| Step | Effect |
+|---|---|
+| Before: 200 genes in two passes, with totals for each meta-cell and gene | 27 s, or 680 s for all |
+| One pass, transposed through a temporary file | 17 s for 200; the pass is then shared by all genes |
+| `build_pools` without reference counts, with transposed 32-bit neighbours and the three largest keys in registers | 14 ms to 5 ms for a gene |
+| Unsigned indices, fewer temporaries, and the allocator's thresholds | 15 ms to 12 ms for a gene in all; 96 s for all genes on one thread |
+| Sorting a gene's entries into buckets of 256 meta-cells | No gain: 2.4 ms before and after |
+| `maxsd` instead of numba's `max` | No gain |
+| A cache for each dataset | 1.5 s for every later request |
+
+Of the 96 s, the pools take 31, the totals 14, the caps and means 9, the noise 11, the file 11 and decoding 4. A gene's totals have 4.5 MB, and nearly every entry touches a new cache
+line of them, which probably explains why sorting gains nothing. The 300 million pairs of a gene and a meta-cell would each have to take under 70 ns, and now take 230.
