@@ -1,4 +1,4 @@
-"""Commands that cannot fit their disk say so before they write."""
+"""Commands that cannot fit their disk say so before they write, and large ones show their progress."""
 
 import shutil
 from types import SimpleNamespace
@@ -7,7 +7,7 @@ import anndata
 import pytest
 
 import fedmatch
-from fedmatch.deploy import in_process
+from fedmatch.deploy import backup, in_process
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.errors import UnavailableError
 from fedmatch.synthetic.sites import describe_pair
@@ -39,3 +39,11 @@ def test_match_is_refused_before_its_first_preparation(tmp_path, monkeypatch):
     monkeypatch.setattr(in_process, "register_inputs", pytest.fail)
     with pytest.raises(UnavailableError, match=r"matching 4,000 cells.* needs about 2 MB"):
         fedmatch.match(*(anndata.read_h5ad(tmp_path / f"{side}.h5ad") for side in ("protein", "rna")))
+
+
+def test_large_backup_and_restore_report_their_progress(tmp_path, monkeypatch):
+    monkeypatch.setattr(backup, "_MIN_PROGRESS_BYTES", 0)
+    directory, progress = extract_archive(tmp_path / "archive", RELEASES[-1]).get_node_directory("protein"), {}
+    write_backup(directory, tmp_path / "site.zip", report_progress=progress.__setitem__)
+    restore_backup(tmp_path / "site.zip", tmp_path / "restored", report_progress=progress.__setitem__)
+    assert progress == pytest.approx({"Copying": 1, "Restoring": 1}, abs=0.1)

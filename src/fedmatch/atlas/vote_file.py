@@ -1,8 +1,9 @@
 """Keeps the labels of all partners in a temporary file, so that their consensus is computed one chunk at a time."""
 
 import os
+import tempfile
 from collections.abc import Sequence
-from typing import IO
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -13,15 +14,24 @@ from fedmatch.atlas.consensus import VoteCounter
 from fedmatch.releases.interfaces import LabelField
 from fedmatch.results.cells import Cells, ResultCells
 from fedmatch.results.table import Column
+from fedmatch.storage.limits import check_disk_space
 
 
 class VoteFile:
-    """`file` has each partner's votes in turn, for the exported cells in stored order."""
+    """A temporary file in `directory` with each partner's votes in turn, for the exported cells in stored order."""
 
-    def __init__(self, file: IO[bytes]) -> None:
-        self._file = file
+    def __init__(self, directory: Path | None) -> None:
+        self._directory = directory or Path(tempfile.gettempdir())
+        self._file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115  It has no name, so a kill leaves nothing.
         self._partners: list[tuple[Sequence[str], np.dtype[np.void], int]] = []
         """The names, the type of a vote, and the offset of the first one."""
+
+    def close(self) -> None:
+        self._file.close()
+
+    def check_space(self, partner_count: int) -> None:
+        """Raise `UnavailableError` unless `partner_count` times the stored votes fit the disk too."""
+        check_disk_space({self._directory: partner_count * self._file.tell()}, "the consensus of the atlas")
 
     def add_partner(self, names: Sequence[str], labels: LabelField, cells: ResultCells) -> PartnerLabels:
         """Store `labels` under `names`, and return those of evenly spaced rows."""

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from fedmatch.cli.options import NodeDirectory
-from fedmatch.cli.progress import warn_if_stalled
+from fedmatch.cli.progress import show_progress, warn_if_stalled
 from fedmatch.errors import FedmatchError
 
 BACKUP_EPILOG = "Example: fedmatch backup --directory site --output /backups/site.zip"
@@ -24,8 +24,8 @@ def back_up_node(
     from fedmatch.deploy.backup import write_backup
     from fedmatch.deploy.backup_format import format_names
 
-    with warn_if_stalled(directory):
-        manifest = write_backup(directory, output_path, includes_cells=includes_cells)
+    with warn_if_stalled(directory), show_progress() as report_progress:
+        manifest = write_backup(directory, output_path, includes_cells=includes_cells, report_progress=report_progress)
     content = "private key and cell-level data, with all annotations" if manifest.role == "site" else "private key"
     print(f"Wrote {output_path}. It is not encrypted, and holds the {manifest.role}'s {content}.")
     if manifest.included_cell_count:
@@ -55,7 +55,14 @@ def restore_node(
     """Create a node's directory from a backup. Stop the original node before you start the restored one."""
     from fedmatch.deploy.backup import restore_backup
 
-    manifest = restore_backup(backup_path, directory, data_directory=data_directory, mirror_directory=mirror_directory)
+    with show_progress() as report_progress:
+        manifest = restore_backup(
+            backup_path,
+            directory,
+            data_directory=data_directory,
+            mirror_directory=mirror_directory,
+            report_progress=report_progress,
+        )
     print(f"Restored {manifest.role} {manifest.name} in {directory}, as of {manifest.time:%Y-%m-%d %H:%M:%SZ}.")
     if manifest.role == "site":
         print("Start the site before you export or prepare: the servers tell it of later runs and erasures.")

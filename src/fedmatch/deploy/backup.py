@@ -10,7 +10,7 @@ import os
 import shutil
 import sqlite3
 import zipfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
 from datetime import UTC, datetime
 from pathlib import Path, PurePosixPath
@@ -44,6 +44,7 @@ from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.migration.tombstones import REQUEST_DIRECTORY_NAME
 from fedmatch.site.state import kinds
 from fedmatch.site.state.log_segments import LogSegments
+from fedmatch.site.storage.catalog import ReportProgress
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
 from fedmatch.site.storage.records import list_site_records, list_site_run_ids
@@ -62,6 +63,7 @@ _MARKER_NAME = "restore.incomplete"
 _COMPLETION_NAME = "restore.complete"
 _FINGERPRINT_MEMBER = "node/catalog/secret.sha256"
 _BUFFER_BYTES = 1 << 20
+_MIN_PROGRESS_BYTES = 1 << 28
 
 
 def _list_files(root: Path) -> Iterator[str]:
@@ -136,7 +138,11 @@ def _list_removed_prefixes(layout: SiteLayout) -> tuple[str, ...]:
 
 
 def _add_site_files(
-    archive: zipfile.ZipFile, layout: SiteLayout, omitted_paths: frozenset[str], losses: list[str]
+    archive: zipfile.ZipFile,
+    layout: SiteLayout,
+    omitted_paths: frozenset[str],
+    losses: list[str],
+    add_progress: Callable[[Path], None],
 ) -> list[str]:
     """Return the `mirrored_paths`. The tombstones come last, so that they cover whatever was deleted meanwhile."""
     data, mirror, mirrored_paths = layout.data_directory, layout.mirror_directory, []
@@ -151,6 +157,7 @@ def _add_site_files(
             if _is_readable(root / path):
                 readable_paths.add(path)
                 yield path
+                add_progress(root / path)
             else:
                 unreadable_paths.add(path)
 
@@ -169,6 +176,20 @@ def _add_site_files(
             else:  # An unreadable tombstone stops the backup, because a restore could undo its erasure.
                 _add_file(archive, f"node/{name}/{path}", layout.directory / name / path)
     return mirrored_paths
+
+
+def _track_files(stage: str, byte_count: int, report_progress: ReportProgress) -> Callable[[Path], None]:
+    """Return a function to call with each file that is done. They have about `byte_count` bytes together."""
+    done_bytes = 0
+
+    def add_progress(path: Path) -> None:
+        nonlocal done_bytes
+        if byte_count >= _MIN_PROGRESS_BYTES:
+            with suppress(OSError):
+                done_bytes += path.stat().st_size
+            report_progress(stage, min(done_bytes / byte_count, 1))
+
+    return add_progress
 
 
 def _measure_site_files(layout: SiteLayout, omitted_paths: frozenset[str]) -> int:
@@ -207,7 +228,13 @@ def _complete_erasures_first(layout: SiteLayout) -> None:
             raise
 
 
-def write_backup(directory: Path, output_path: Path, *, includes_cells: bool = False) -> Manifest:
+def write_backup(
+    directory: Path,
+    output_path: Path,
+    *,
+    includes_cells: bool = False,
+    report_progress: ReportProgress = lambda stage, fraction: None,
+) -> Manifest:
     """Write the backup of the node in `directory`. It replaces only its own backup, and none from before a loss.
 
     Without `includes_cells`, it lacks the values of the cells whose source is present and unchanged.
@@ -231,7 +258,9 @@ def write_backup(directory: Path, output_path: Path, *, includes_cells: bool = F
             stack.enter_context(lock_datasets(layout))
             with suppress(FedmatchError, OSError):  # Without a catalog, which is among the losses, nothing is omitted.
                 cells = select_cells(layout, includes_cells)
-            check_disk_space({output_path.parent: _measure_site_files(layout, cells.omitted_paths)}, "the backup")
+            byte_count = _measure_site_files(layout, cells.omitted_paths)
+            check_disk_space({output_path.parent: byte_count}, "the backup")
+            add_progress = _track_files("Copying", 2 * byte_count, report_progress)  # The mirror's files are compared.
         path = stack.enter_context(
             replace_output_file(layout, output_path) if is_site else replace_private_file(output_path)
         )
@@ -244,7 +273,7 @@ def write_backup(directory: Path, output_path: Path, *, includes_cells: bool = F
             _add_log(archive, layout)
         ledger_path = layout.data_directory / LEDGER_FILE_NAME
         run_count = _add_ledger(archive, ledger_path, output_path.parent) if ledger_path.exists() else 0
-        mirrored_paths = _add_site_files(archive, layout, cells.omitted_paths, losses) if is_site else []
+        mirrored_paths = _add_site_files(archive, layout, cells.omitted_paths, losses, add_progress) if is_site else []
         manifest = Manifest(
             FORMAT_VERSION, *identity, time, config, mirrored_paths, get_checksums(archive), run_count, losses
         )
@@ -292,7 +321,12 @@ def _select_directory(directory: Path, configured: str, requested: Path | None, 
 
 
 def restore_backup(
-    backup_path: Path, directory: Path, *, data_directory: Path | None = None, mirror_directory: Path | None = None
+    backup_path: Path,
+    directory: Path,
+    *,
+    data_directory: Path | None = None,
+    mirror_directory: Path | None = None,
+    report_progress: ReportProgress = lambda stage, fraction: None,
 ) -> Manifest:
     """Create the node `directory` from a backup. A site's mirror may have survived; its files are then kept."""
     marker_path = directory / _MARKER_NAME
@@ -318,8 +352,10 @@ def restore_backup(
             _create_target_directory(parent)
         if manifest.role == "site":
             layout.record_mount_points()
+        add_progress = _track_files("Restoring", sum(sizes.values()), report_progress)
         for member, path in targets:
             _extract_member(archive, member, path)
+            add_progress(path)
     invalidate_ctime_marker(directory)
     try:
         if manifest.role == "site":

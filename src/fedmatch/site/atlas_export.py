@@ -1,11 +1,10 @@
 """Computes a site's consensus and embedding of an atlas. That needs all its labels and its alignment."""
 
 import re
-import tempfile
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
-from typing import IO, Any
+from typing import Any
 
 import anndata
 import msgspec
@@ -80,12 +79,18 @@ def _check_run_is_complete(layout: SiteLayout, atlas: AtlasRecord, site: str, ru
 
 
 class AtlasFields:
-    """The fields of docs/atlas.md. It opens one run at a time, and keeps the partners' labels in `file`."""
+    """The fields of docs/atlas.md. It opens one run at a time, and keeps the partners' labels in `votes`."""
 
     prefix = "atlas"
 
     def __init__(
-        self, directory: Path, atlas: AtlasRecord, dataset: str | None, offline: bool, file: IO[bytes]
+        self,
+        directory: Path,
+        atlas: AtlasRecord,
+        dataset: str | None,
+        offline: bool,
+        votes: VoteFile,
+        report_progress: ReportProgress,
     ) -> None:
         layout, site, header = load_readable_layout(directory), read_identity(directory).name, atlas.header
         runs = atlas.group_dataset_runs(site)[dataset := _select_dataset(atlas, site, dataset)]
@@ -95,13 +100,17 @@ class AtlasFields:
             _check_run_is_complete(layout, atlas, site, run)
         alignment = read_alignment(layout, atlas, dataset) if header.settings.has_embedding else None
         self.imputers: list[Imputer] = []
-        self._offline, self._votes = offline, VoteFile(file)
+        self._offline, self._votes = offline, votes
         self._versions: dict[str, str] = {}
         self._samples: dict[str, PartnerLabels] = {}
         self._omitted_labels: dict[str, list[str]] = {}
         self._messages: dict[str, list[str]] = {"warning": [], "notice": []}
-        for run in runs:
+        for count, run in enumerate(runs, 1):
             self._add_run(directory, atlas, site, run)
+            if count == 1:
+                votes.check_space(len(runs) - 1)
+            if len(self.cells.rows.blocks) > 1:
+                report_progress("Scoring labels", count / len(runs))
         self.columns = self._votes.compute_columns(self.cells)
         if "supersede" in atlas.actions:
             self._messages["notice"].append(f"researcher {header.researcher} has replaced this version of the atlas")
@@ -172,10 +181,11 @@ def open_atlas(
     dataset: str | None,
     offline: bool,
     temporary_directory: Path | None = None,
+    report_progress: ReportProgress = lambda stage, fraction: None,
 ) -> Iterator[AtlasFields]:
     layout = load_readable_layout(directory)
-    with tempfile.TemporaryFile(dir=temporary_directory) as file:  # It has no name, so a kill leaves nothing.
-        fields = AtlasFields(directory, _find_part(layout, name, version), dataset, offline, file)
+    with closing(VoteFile(temporary_directory)) as votes:
+        fields = AtlasFields(directory, _find_part(layout, name, version), dataset, offline, votes, report_progress)
     with explain_dataset_loss(layout, fields.digest):
         yield fields
 
@@ -200,5 +210,5 @@ def export_atlas(
     report_progress: ReportProgress = lambda stage, fraction: None,
 ) -> list[str]:
     """Write the result of `load_atlas` as `export_result` does, and return its warnings."""
-    opener = open_atlas(directory, name, version, dataset, offline, output_path.parent)
+    opener = open_atlas(directory, name, version, dataset, offline, output_path.parent, report_progress)
     return export_fields(directory, opener, output_path, force, report_progress)
