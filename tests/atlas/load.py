@@ -21,7 +21,8 @@ class ExpiredError(Exception):
 class AtlasLoad:
     """Repeats each request until it is confirmed and never afterwards, so that the loss of a confirmed one shows.
 
-    `export_site(site, name)` returns the version and a digest of the site's export, or raises `FedmatchError`.
+    `export_site(site, name)` returns the version and two digests of the site's export, or
+    raises `FedmatchError`. The second covers what depends on the axes of an earlier version.
     """
 
     def __init__(self, create_client, export_site, write_event, sites, is_expired):
@@ -43,17 +44,18 @@ class AtlasLoad:
                 self._pause()
             else:
                 fields = {"version": status.version, "state": status.state}
-                self._write_event("atlas-status", atlas=name, method=method, **fields)
+                reasons = sorted(filter(None, {status.reason, *(run.reason for run in status.runs)}))
+                self._write_event("atlas-status", atlas=name, method=method, reasons=reasons, **fields)
                 return status
 
     def _record_export(self, site, name):
         """Return the exported version, or None."""
         try:
-            version, digest = self._export_site(site, name)
+            version, digest, axes = self._export_site(site, name)
         except FedmatchError as error:
             self._write_event("atlas-export-refusal", atlas=name, site=site, text=str(error))
             return None
-        self._write_event("atlas-export", atlas=name, site=site, version=version, digest=digest)
+        self._write_event("atlas-export", atlas=name, site=site, version=version, digest=digest, axes=axes)
         return version
 
     def _wait_for_end(self, name, sites):
@@ -123,9 +125,12 @@ def _check_statuses(name, events):
             confirmed = event
 
 
-def find_atlas_violations(events):
-    """Yield a description of each broken promise."""
-    groups, references, removals = defaultdict(list), {}, {}
+def find_atlas_violations(events, is_reference_lost=lambda plan, export: False):
+    """Yield a description of each broken promise.
+
+    If a site loses a superseded alignment before the next exists, that one is rotated by the other sites alone.
+    """
+    groups, references, first_axes, removals = defaultdict(list), {}, {}, {}
     for event in events:
         groups[event["atlas"]].append(event)
     lists = groups.pop("", [])
@@ -134,9 +139,14 @@ def find_atlas_violations(events):
         for event in (event for event in own_events if event["event"] == "atlas-export"):
             is_extension = plan["plan"] == "extended" and event["version"] > 1
             key = plan["plan"] == "extended", is_extension, event["site"]
-            if plan["is_reference"]:
-                references.setdefault(key, event["digest"])
-            if event["digest"] != references.get(key):
+            digests = event["digest"], event["axes"]
+            expected = (
+                references.setdefault(key, digests) if plan["is_reference"] else references.get(key, (None, None))
+            )
+            if is_extension and is_reference_lost(plan, event):
+                expected = expected[0], first_axes.get((name, event["version"], event["site"]), event["axes"])
+            first_axes.setdefault((name, event["version"], event["site"]), event["axes"])
+            if digests != expected:
                 yield f"version {event['version']} of atlas {name} differs from its reference at {event['site']}"
         if not own_events or own_events[-1]["event"] != "atlas-end":
             yield f"liveness: atlas {name} has not ended; the last events are {own_events[-2:]}"

@@ -136,6 +136,24 @@ def test_site_regains_its_part_its_labels_and_its_alignment(cluster, client, exp
     assert read_exports(cluster, "undisturbed", tmp_path) == expected_exports
 
 
+def test_site_regains_the_alignment_of_an_update_whose_reference_it_has_lost(cluster, client):
+    client.submit_atlas("rotated", "label", datasets=["protein-1", "rna-1"])
+    complete_atlas(client, "rotated")
+    client.update_atlas("rotated", add="rna-2")
+    complete_atlas(client, "rotated")
+    layout = load_layout(get_directory(cluster, "rna-1"))
+    expected = load_atlas(layout.directory, "rotated")
+    kill_nodes(cluster, "rna-1", *SERVERS)  # A server keeps an alignment in memory for a minute.
+    for root in (layout.data_directory, layout.mirror_directory):
+        for path in root.glob("alignments/*.rotated.*"):
+            path.unlink()
+    restart_nodes(cluster)
+    wait_until(lambda: any(layout.mirror_directory.glob("alignments/*.rotated.000002.*")), TIMEOUT_SECONDS)
+    actual = load_atlas(layout.directory, "rotated")
+    assert actual.obsm["X_atlas"].tobytes() == expected.obsm["X_atlas"].tobytes()
+    assert actual.uns["atlas"]["axis_shift"] == expected.uns["atlas"]["axis_shift"] > 0
+
+
 def test_ended_atlas_needs_no_site_but_servers_that_cannot_all_have_lost_a_write(cluster, client, expected_exports):
     status = client.get_atlas_status("undisturbed")
     kill_nodes(cluster, "protein-1", "rna-1", "server-1", "server-2")

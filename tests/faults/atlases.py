@@ -39,8 +39,8 @@ def run_atlas_experiment(experiment, directory):
         def export_site(site, name):
             with injector._steward.disk_locks[site]:
                 data = load_atlas(cluster.nodes[site].directory, name)
-            content = data.obs.to_csv().encode() + data.obsm["X_atlas"].tobytes()
-            return data.uns["atlas"]["version"], compute_short_digest(content)
+            contents = data.obs.to_csv().encode(), data.obsm["X_atlas"].tobytes()
+            return data.uns["atlas"]["version"], *map(compute_short_digest, contents)
 
         def is_expired():
             return time.monotonic() > stop_time + _DRAIN_SECONDS

@@ -88,7 +88,7 @@ class AtlasHeader(msgspec.Struct, frozen=True, tag="atlas"):
 
 class AtlasAlignment(msgspec.Struct, frozen=True):
     digest: Digest
-    """That of all datasets' summaries. Sites with the same one have the same axes."""
+    """That of all datasets' alignments. Sites with the same one have the same axes."""
     datasets: dict[str, bytes]
     """By dataset name, the arrays of `atlas.alignment.schema`."""
 

@@ -50,4 +50,6 @@ def _read_reference(layout: SiteLayout, atlas: AtlasRecord, dataset_name: str, d
 
 def compute_summary(layout: SiteLayout, atlas: AtlasRecord, dataset_name: str) -> Arrays:
     dataset, axes = _read_axes(layout, atlas, dataset_name)
+    if (alignment := create_alignment_store(layout).read_file(atlas.key)) is not None:
+        return summarize_dataset(dataset, axes, None, decode_arrays(alignment.datasets[dataset_name]))
     return summarize_dataset(dataset, axes, _read_reference(layout, atlas, dataset_name, dataset.digest))

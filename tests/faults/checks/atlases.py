@@ -2,6 +2,7 @@
 
 from tests.atlas.load import find_atlas_violations
 from tests.faults.checks import commits, outcomes
+from tests.faults.history import _LOSS_OF_BOTH_COPIES
 
 
 def list_atlas_events(history):
@@ -10,7 +11,12 @@ def list_atlas_events(history):
 
 
 def check_atlases_keep_their_promises(history):
-    return find_atlas_violations(list_atlas_events(history))
+    losses = [f for f in history.faults if f["role"] == "site" and _LOSS_OF_BOTH_COPIES.search(f["kind"])]
+
+    def is_reference_lost(plan, export):
+        return any(plan["time"] <= fault["end_time"] and fault["start_time"] <= export["time"] for fault in losses)
+
+    return find_atlas_violations(list_atlas_events(history), is_reference_lost)
 
 
 ATLAS_CHECKS = (

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+import zlib
 from collections import Counter
 from contextlib import ExitStack, contextmanager
 from functools import cache, partial
@@ -14,7 +15,7 @@ import numpy as np
 
 from fedmatch.arrays import encode_arrays
 from fedmatch.atlas import plan
-from fedmatch.atlas.alignment.schema import CLUSTER_COUNT, SHIFT_COUNT
+from fedmatch.atlas.alignment.schema import AXIS_SHAPES, CLUSTER_COUNT, SHIFT_COUNT
 from fedmatch.client import Client
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import UnavailableError
@@ -79,15 +80,17 @@ class _SummarySender(AtlasSender):
 
 
 def _align_summaries(message):
+    value = zlib.crc32(msgspec.msgpack.encode(message.summaries)) % 2**20
+
     def create_alignment(run_count):
         shapes = {
             "rotations": (run_count, DIMENSION_COUNT, DIMENSION_COUNT),
             "offsets": (run_count, DIMENSION_COUNT),
             "centroids": (CLUSTER_COUNT, DIMENSION_COUNT),
             "shifts": (SHIFT_COUNT, CLUSTER_COUNT, DIMENSION_COUNT),
-            "axis_shift": 1,
+            **AXIS_SHAPES,
         }
-        return encode_arrays({name: np.zeros(shape, np.float32) for name, shape in shapes.items()})
+        return encode_arrays({name: np.full(shape, value, np.float32) for name, shape in shapes.items()})
 
     return messages.Aligned({n: create_alignment(sum(n in pair for pair in message.pairs)) for n in message.summaries})
 
@@ -133,7 +136,7 @@ def _export_site(consortium, site_name, name):
         atlas_export._check_run_is_complete(layout, atlas, site_name, run)
     atlas_export.read_alignment(layout, atlas, "cells")
     digest = create_alignment_store(layout).read_file(atlas.key).digest
-    return atlas.header.version, (digest, atlas.header.reference_key is not None)
+    return atlas.header.version, digest, str(atlas.header.reference_key is not None)
 
 
 class AtlasSchedule(Schedule):

@@ -13,6 +13,9 @@ PIVOT_COUNT = 1024
 NO_POPULATION = 255
 CLUSTER_COUNT = 32
 SHIFT_COUNT = 3
+AXIS_SHAPES = {"axis_rotation": (DIMENSION_COUNT, DIMENSION_COUNT), "axis_shift": (1,)}
+"""The arrays that depend on an earlier version. Every site keeps them, because its `reference` cannot be recomputed."""
+_AXIS_TYPES = {name: f"float32{list(shape)}" for name, shape in AXIS_SHAPES.items()}
 _SHARPNESS = np.float32(10)
 
 
@@ -21,26 +24,29 @@ def is_valid_summary(summary: Arrays, run_count: int, population_count: int) -> 
 
     `pivot_populations` has the population of the site's end of each sampled pivot pair, padded with `NO_POPULATION`.
     `reference` has the populations' positions in an earlier version, or zeros if there are none.
+    `axis_rotation` and `axis_shift` are those of the site's alignment of this version, or zeros if it has none.
     """
     return describe_arrays(summary) == {
         "shares": f"float32{[population_count]}",
         "scores": f"float32{[run_count, population_count, DIMENSION_COUNT]}",
         "pivot_populations": f"uint8{[run_count, PIVOT_COUNT]}",
         "reference": f"float32{[population_count, DIMENSION_COUNT]}",
+        **_AXIS_TYPES,
     }
 
 
 def is_valid_alignment(alignment: Arrays, run_count: int) -> bool:
     """`rotations` and `offsets` map each run's scores to the common axes, and `shifts` move each of the `centroids`.
 
-    `axis_shift` is the mean distance of the populations from their `reference`, or NaN without any.
+    They include `axis_rotation`, which fits the populations to their `reference`.
+    `axis_shift` is the mean distance that remains, or NaN without any.
     """
     return describe_arrays(alignment) == {
         "rotations": f"float32{[run_count, DIMENSION_COUNT, DIMENSION_COUNT]}",
         "offsets": f"float32{[run_count, DIMENSION_COUNT]}",
         "centroids": f"float32{[CLUSTER_COUNT, DIMENSION_COUNT]}",
         "shifts": f"float32{[SHIFT_COUNT, CLUSTER_COUNT, DIMENSION_COUNT]}",
-        "axis_shift": "float32[1]",
+        **_AXIS_TYPES,
     }
 
 

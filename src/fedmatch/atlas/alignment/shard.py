@@ -125,11 +125,17 @@ def _fit_shifts(runs: Sequence[_Run], directions: Mapping[str, Array], centroids
     return {name: (sums[name] / (2 * counts[name][:, None])).astype(np.float32) for name in directions}
 
 
-def _fit_reference(directions: Array, reference: Array, weights: Array) -> tuple[Array, float]:
-    """Return the rotation to the axes of an earlier version, and the populations' mean distance after it."""
+def _fit_reference(directions: Array, weights: Array, summaries: Sequence[Arrays]) -> tuple[Array, float]:
+    """Return the rotation to the axes of an earlier version, and the populations' mean distance after it.
+
+    A repetition takes both from a site that has its alignment, because another site may have lost its reference.
+    """
+    if stored := next((summary for summary in summaries if summary["axis_rotation"].any()), None):
+        return stored["axis_rotation"], stored["axis_shift"][0]
+    reference = np.vstack([summary["reference"] for summary in summaries])
     if not (weights := weights * reference.any(axis=1)).any():
-        return np.eye(DIMENSION_COUNT), np.nan
-    rotation = _fit_rotation(directions, reference, weights)
+        return np.eye(DIMENSION_COUNT, dtype=np.float32), np.nan
+    rotation = _fit_rotation(directions, reference, weights).astype(np.float32)
     distances = compute_norms(transform_rows(directions, rotation) - reference)
     return rotation, _average_rows(distances[:, None], weights)[0]
 
@@ -146,8 +152,7 @@ def align_datasets(summaries: Mapping[str, Arrays], pairs: Sequence[tuple[str, s
     for _ in range(SHIFT_COUNT):
         shifts.append(_fit_shifts(runs, directions, centroids))
         directions = {name: shift_directions(directions[name], centroids, shifts[-1][name]) for name in names}
-    reference = np.vstack([summaries[name]["reference"] for name in names])
-    rotation, axis_shift = _fit_reference(np.vstack(list(directions.values())), reference, weights)
+    rotation, axis_shift = _fit_reference(np.vstack(list(directions.values())), weights, [summaries[n] for n in names])
 
     def rotate_axes(values: Sequence[Array] | Array) -> Array:
         return transform_rows(np.reshape(values, (-1, DIMENSION_COUNT)), rotation).reshape(np.shape(values))
@@ -160,6 +165,7 @@ def align_datasets(summaries: Mapping[str, Arrays], pairs: Sequence[tuple[str, s
             "offsets": rotate_axes([offset - center for _, offset in own]),
             "centroids": rotate_axes(centroids),
             "shifts": rotate_axes([step[name] for step in shifts]),
+            "axis_rotation": rotation,
             "axis_shift": np.array([axis_shift], np.float32),
         }
     return alignments

@@ -6,7 +6,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
-from fedmatch.atlas.alignment.schema import NO_POPULATION, PIVOT_COUNT, shift_directions
+from fedmatch.atlas.alignment.schema import AXIS_SHAPES, NO_POPULATION, PIVOT_COUNT, shift_directions
 from fedmatch.numerics.embedding import DIMENSION_COUNT, CellEmbedder, Components
 from fedmatch.numerics.vectors import average_columns, average_groups, normalize_rows, transform_rows
 
@@ -47,7 +47,9 @@ def average_populations(dataset: Populations, values: Array) -> Array:
     return average_groups(values[: len(populations)], populations, int(populations.max()) + 1)
 
 
-def summarize_dataset(dataset: Populations, runs: Sequence[RunAxes], reference: Array | None) -> Arrays:
+def summarize_dataset(
+    dataset: Populations, runs: Sequence[RunAxes], reference: Array | None, alignment: Arrays | None = None
+) -> Arrays:
     """Return the summary that `schema.is_valid_summary` describes."""
     populations, means = get_shared_populations(dataset), average_populations(dataset, dataset.metacell_components)
     pivot_populations = np.full((len(runs), PIVOT_COUNT), NO_POPULATION, np.uint8)
@@ -58,6 +60,7 @@ def summarize_dataset(dataset: Populations, runs: Sequence[RunAxes], reference: 
         "scores": np.stack([transform_rows(means - run.mean, run.loadings) for run in runs]),
         "pivot_populations": pivot_populations,
         "reference": np.zeros((len(means), DIMENSION_COUNT), np.float32) if reference is None else reference,
+        **{name: alignment[name] if alignment else np.zeros(shape, np.float32) for name, shape in AXIS_SHAPES.items()},
     }
 
 

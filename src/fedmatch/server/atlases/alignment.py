@@ -65,7 +65,9 @@ class AlignmentCoordinator:
     async def _attempt_alignment(self, key: str, state: _State) -> None:
         """The pause at the end of an attempt limits the rate of requests, however many sites are waiting."""
         try:
-            record = (await self._table.read_atlas(key)).record
+            record, parts = await self._table.read_atlas(key)
+            if lost_parts := record.header.run_digests.keys() - parts.keys():
+                raise UnavailableError(f"server {self._scheduler.name} lacks the runs of site {min(lost_parts)}")
             missing = [name for name in record.header.datasets if name not in state.summaries]
             for cause in filter(None, (self._exchanger.describe_absence(name.partition("/")[0]) for name in missing)):
                 raise UnavailableError(cause)
@@ -93,11 +95,6 @@ class AlignmentCoordinator:
 
     async def _align_summaries(self, record: AtlasRecord, state: _State) -> None:
         summaries = {name: summary.arrays for name, summary in sorted(state.summaries.items())}
-        digest = compute_digest(msgspec.msgpack.encode(summaries))
-        if any(summary.alignment_digest not in (None, digest) for summary in state.summaries.values()):
-            reason = "a site can no longer send what the other sites were aligned with; run `fedmatch atlas update`"
-            state.delay = messages.AlignmentReply(reason=reason)
-            return
         if not (shards := [shard for shard in self._scheduler.shards.shards.values() if shard.is_responsive]):
             raise UnavailableError(f"no shard is attached to server {self._scheduler.name}")
         pairs = tuple((describe_dataset(r.request, "protein"), describe_dataset(r.request, "rna")) for r in record.runs)
@@ -110,5 +107,10 @@ class AlignmentCoordinator:
             reply = None
         if not isinstance(reply, messages.Aligned) or reply.alignments.keys() != summaries.keys():
             raise UnavailableError(f"shard {shard.name} has not returned the alignment")
-        state.result = AtlasAlignment(digest, reply.alignments)
-        state.summaries.clear()
+        digest = compute_digest(msgspec.msgpack.encode(reply.alignments, order="deterministic"))
+        if any(summary.alignment_digest not in (None, digest) for summary in state.summaries.values()):
+            reason = "a site can no longer send what the other sites were aligned with; run `fedmatch atlas update`"
+            state.delay = messages.AlignmentReply(reason=reason)
+        else:
+            state.result = AtlasAlignment(digest, reply.alignments)
+        state.summaries.clear()  # A site may have stored another server's alignment since it sent its summary.
