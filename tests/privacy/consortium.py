@@ -21,6 +21,7 @@ from fedmatch.deploy.ports import PortReservations
 from fedmatch.errors import UnavailableError
 from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.secret import load_site_secret
 from tests.system.commands import wait_until
@@ -52,6 +53,8 @@ class Run:
     pair_metacells: np.ndarray
     cell_metacells: np.ndarray
     """Like `pair_metacells`, it comes from the sender's own export and only scores an observer's estimates."""
+    is_counted: np.ndarray
+    """Whether each cell enters the means, which a repeated one and one outside the sample do not."""
 
     def get_first_summary(self):
         return next(arrays for arrays in self.sent if "links" in arrays)
@@ -62,7 +65,7 @@ class Run:
 
     def sum_pair_cells(self, values):
         """Return the sum of the cells' `values` in each pair's meta-cell."""
-        return np.bincount(self.cell_metacells, values)[self.pair_metacells]
+        return np.bincount(self.cell_metacells, values * self.is_counted)[self.pair_metacells]
 
 
 class Consortium:
@@ -175,6 +178,8 @@ class Consortium:
 
     def read_run(self, plan, sender):
         result = anndata.read_h5ad(self.export_result(plan.run_id, sender))
+        request = self.client.get_record(plan.run_id).request
+        dataset = open_dataset(load_layout(self.directory / sender), request.spec.get_dataset(request.get_side(sender)))
         return Run(
             plan.run_id,
             [link.protein for link in plan.links.links],
@@ -182,6 +187,7 @@ class Consortium:
             self.get_final_assignment(plan.run_id, sender)["slots"],
             np.asarray(result.uns["match"]["pair_metacells"]),
             result.obs["match_metacell"].to_numpy(),
+            ~dataset.restore_input_order(dataset.is_duplicate),
         )
 
     def export_result(self, run_id, site, suffix="h5ad"):

@@ -31,3 +31,9 @@ def check_figures(**figures):
     exceeded = {name: pair for name, pair in figures.items() if not pair[0] <= pair[1]}
     if exceeded:
         raise DisclosureError(exceeded)
+
+
+def get_contributors(dataset):
+    """Return the input rows that enter the means of each meta-cell."""
+    is_counted = ~dataset.restore_input_order(dataset.is_duplicate)
+    return [rows[is_counted[rows]] for rows in np.split(dataset.cell_order, dataset.metacell_offsets[1:-1])]

@@ -36,14 +36,13 @@ from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.results import load_stored_result
 from fedmatch.transport.servers import ServerPool
 from tests.atlas.consortium import complete_atlas, wait_for_status
-from tests.datasets.preparation.fixtures import get_members
 from tests.privacy.cohorts import (
     LINKS,
     create_rna_cells,
     get_donors,
 )
 from tests.privacy.consortium import PARTNER, SENDER
-from tests.privacy.figures import DisclosureError, check_figures, correlate
+from tests.privacy.figures import DisclosureError, check_figures, correlate, get_contributors
 from tests.privacy.planted_donors import (
     ABSENT_GENES,
     ADDED_DONOR,
@@ -141,7 +140,7 @@ def observe_version(consortium, name, cells):
     result = load_stored_result(consortium.directory / SENDER, run.run_id)
     dataset, shared = result.dataset, slice(result.dataset.shared_metacell_count)
     assert dataset.read_cell_names().to_pylist() == cells.obs_names.tolist()
-    populations, members = np.array(dataset.metacell_populations), get_members(dataset)
+    populations, members = np.array(dataset.metacell_populations), get_contributors(dataset)
     means = dataset.linkable_values[:][list(map(dataset.linkable_features.index, LINKED_GENES)), shared].T
     centered = dataset.metacell_components[shared] - result.arrays["embedding_mean"]
     alignment = create_alignment_store(load_layout(consortium.directory / PARTNER)).read_file(key)

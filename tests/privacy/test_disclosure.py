@@ -143,7 +143,7 @@ def test_gene_of_one_cell_or_one_donor_reads_like_an_absent_gene(consortium, run
 def measure_dominated_share(run, donors):
     """Return the share of the rows that the server received in which one donor has over half of the cells."""
     counts = np.zeros((run.cell_metacells.max() + 1, donors.max() + 1))
-    np.add.at(counts, (run.cell_metacells, donors), 1)
+    np.add.at(counts, (run.cell_metacells, donors), run.is_counted)
     counts = counts[: len(run.sent[-1]["direction_codes"])]
     return np.mean((2 * counts.max(axis=1) > counts.sum(axis=1)) | (np.count_nonzero(counts, axis=1) < FLOOR))
 
@@ -322,7 +322,11 @@ def edit_tied_metacells(consortium, cells, run, first_labels, path, edit_count):
     tied = run.pair_metacells[run.sum_pair_cells(np.where(original == "high", 1, -1)) == 0]
     metacells, edited = [metacell for metacell in tied if before[metacell][0] == "high"][:edit_count], original.copy()
     for metacell in metacells:
-        edited[np.flatnonzero((run.cell_metacells == metacell) & (original == "high"))[EDIT_PATHS.index(path)]] = "low"
+        edited[
+            np.flatnonzero((run.cell_metacells == metacell) & (original == "high") & run.is_counted)[
+                EDIT_PATHS.index(path)
+            ]
+        ] = "low"
     consortium.add_columns("blood", cells, level=edited, revised=np.where(edited == "high", "z:high", "a:low"))
     if path == "filter":  # A meta-cell that the filter drops gets no pair.
         consortium.add_columns("blood", cells, **{f"level{edit_count}": edited})  # A filter accepts no second edit.

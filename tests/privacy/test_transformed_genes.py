@@ -9,7 +9,8 @@ import pytest
 from fedmatch.datasets.floors import MAX_SHIFTED_BACKGROUND
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.errors import InputError
-from tests.datasets.preparation.fixtures import generate_counts, get_members, pool_features, prepare_file, write_matrix
+from tests.datasets.preparation.fixtures import generate_counts, pool_features, prepare_file, write_matrix
+from tests.privacy.figures import get_contributors
 
 CELL_COUNT, GENE_COUNT, DONOR_COUNT = 3000, 300, 8
 COUNTS, TYPES = generate_counts(CELL_COUNT, GENE_COUNT)
@@ -59,7 +60,7 @@ def prepare_case(tmp_path_factory):
         dataset = prepare_file(path, "rna", value_scale=value_scale, **options)
         with open_source(path, "rna") as source:
             means = pool_features(dataset, source, np.arange(GENE_COUNT)[::-1]).values[::-1]
-        members = get_members(dataset)[: dataset.shared_metacell_count]
+        members = get_contributors(dataset)[: dataset.shared_metacell_count]
         types = np.array([np.bincount(TYPES[rows]).argmax() for rows in members])
         return SimpleNamespace(dataset=dataset, means=means, types=types, sizes=list(map(len, members)))
 
