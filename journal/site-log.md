@@ -64,9 +64,9 @@ burst: its loop was busy for 1.2 s of 4.1.
 |---|---|
 | **A bounded log in front of the existing stores (chosen)** | One file and one flush for each disk. No stored format changes, so there is no migration, and scrubbing, backup and erasure keep their files. It adds code instead of replacing `SiteLedger`, and applying costs 9 ms a run |
 | A permanent log as the only store | Not built. Checkpoints have to be deletable, so they would need a second file and a second flush. The log would also need its own repair, and a migration of every record |
-| Deltas of records | Not built. Whole records take 0.1 MB a run, against 1 MB of checkpoints, and no frame depends on another one |
+| Deltas of records | Not built. A record has at most 18 KB, against 0.5 to 1 MB for the final checkpoint, and no frame depends on another one |
 | One line appended to `audit/` for each entry | Replaced by one immutable file for each segment. It can be written again after a crash, and no repair races an append |
-| Preallocated or zero-filled segments | 0.30 to 0.45 ms of CPU time for a flush, against 0.46 to 0.63. Filling 16 MiB costs more than that saves |
+| Preallocated or zero-filled segments | 0.30 to 0.45 ms of CPU time for a flush, against 0.46 to 0.63. That is at most 5 ms a run, and filling doubles the bytes written |
 | One open descriptor for each copy | No gain over opening it for each group (0.50 against 0.46 ms). It would write to a deleted file, and a concurrent flush could consume its error |
 | An own thread pool instead of `run_in_executor` | 75 against 180 µs a job, or 4 ms a run. Not worth the code |
 | Dropping the final checkpoint of a succeeded run | It would nearly halve what a run stores. But a server that opens a run which another one has just settled replays it, and that would then repeat every round |
