@@ -17,12 +17,13 @@ from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.state import kinds
+from fedmatch.site.state.log_segments import AuditLineEntry, iterate_frames
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.datasets import list_stored_directories
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import RecordReader
 from fedmatch.site.storage.secret import load_site_secret
-from fedmatch.site.storage.segments import create_audit_store
+from fedmatch.site.storage.segments import LOG_SUFFIX, create_audit_store, read_audit_segments
 from fedmatch.site.storage.tombstones import DatasetRemoval, read_tombstones
 from fedmatch.storage.temporary import create_temporary_directory
 
@@ -105,7 +106,7 @@ def _list_deleted_files(layout: SiteLayout, previous: Manifest, current: Manifes
 
 
 def _list_shortened_segments(layout: SiteLayout, previous_path: Path, current: Manifest) -> Iterator[str]:
-    """An audit segment keeps its name while it grows, so a rollback or a truncation shows only in its entries."""
+    """A rollback or a truncation of an audit segment keeps its name, and shows only in its entries."""
     store = create_audit_store(layout)
     with open_archive(previous_path) as archive, create_temporary_directory(previous_path.parent) as directory:
         for member, checksum in get_checksums(archive).items():
@@ -116,6 +117,23 @@ def _list_shortened_segments(layout: SiteLayout, previous_path: Path, current: M
                     raise InputError(f"{previous_path} is damaged: {error}; choose another output") from error
                 if set(store.read_copy(path) or ()).difference(store.read_file(path.name) or ()):
                     yield f"some entries of audit/{path.name}"
+
+
+def _list_lost_log_entries(layout: SiteLayout, previous_path: Path) -> Iterator[str]:
+    """The audit entries in the previous backup's write-ahead log must still be in the log, or in the audit log."""
+    logged_lines: dict[str, set[bytes]] = {}
+    with open_archive(previous_path) as archive:
+        for path in (path for path in map(PurePosixPath, archive.namelist()) if path.match(f"*/{kinds.LOG.name}/*")):
+            try:
+                frames = iterate_frames(path.stem, archive.read(str(path)))
+            except BadZipFile as error:
+                raise InputError(f"{previous_path} is damaged: {error}; choose another output") from error
+            entries = (frame.decode_entry() for frame in frames if frame.entry_type is AuditLineEntry)
+            lines = logged_lines.setdefault(path.stem + LOG_SUFFIX, set())
+            lines.update(entry.line for entry in entries if isinstance(entry, AuditLineEntry))
+    for name, stored_lines in read_audit_segments(layout, logged_lines.keys()):
+        logged_lines[name].difference_update(stored_lines)
+    yield from (f"some entries of audit/{name}" for name, lines in logged_lines.items() if lines)
 
 
 def list_new_losses(layout: SiteLayout, previous_path: Path, previous: Manifest, current: Manifest) -> list[str]:
@@ -131,6 +149,7 @@ def list_new_losses(layout: SiteLayout, previous_path: Path, previous: Manifest,
         ):
             losses.append("its earlier secret")
         losses += _list_shortened_segments(layout, previous_path, current)
+        losses += _list_lost_log_entries(layout, previous_path)
     elif current.run_count < previous.run_count:
         losses.append(f"{previous.run_count - current.run_count:,} run records")
     return losses

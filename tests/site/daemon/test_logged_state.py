@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from fedmatch.arrays import encode_arrays
 from fedmatch.deploy.backup import restore_backup, write_backup
+from fedmatch.errors import InputError
 from fedmatch.pki.authority import install_crl, revoke_node
 from fedmatch.protocol import messages
 from fedmatch.protocol.calls import CallOutput
@@ -152,6 +153,19 @@ def test_backup_has_the_log_and_duplicates_no_audit_entry(sites, tmp_path, is_mi
         assert read_site_record(restored, record.run_id) == record
         assert list_audit_kinds(restored, record) == ["scores"] * (1 + is_mirror_kept)
         apply_log(restored.directory)
+
+
+def test_backup_with_a_logged_audit_entry_is_replaced_only_while_the_site_has_that(sites, tmp_path):
+    start_run(sites)
+    layout, (name,) = sites.rna.layout, LogSegments(sites.rna.layout).list_names()
+    write_backup(layout.directory, path := tmp_path / "backup.zip")
+    write_backup(layout.directory, path)
+    apply_whole_log(sites.rna)
+    write_backup(layout.directory, shutil.copy(path, tmp_path / "copy.zip"))
+    for audit_path in layout.directory.glob(f"*/audit/{name}.*"):
+        audit_path.unlink()
+    with pytest.raises(InputError, match=f"not replaced.*some entries of audit/{name}"):
+        write_backup(layout.directory, path)
 
 
 @pytest.mark.parametrize("erasure", ["removal", "withdrawal"])

@@ -3,7 +3,7 @@
 A segment is written at once: for an erasure, or from the lines in one segment of the write-ahead log.
 """
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from pathlib import Path
 
 import msgspec
@@ -63,8 +63,8 @@ def write_logged_lines(store: MirroredStore[Lines], log_segment_name: str, lines
     store.write_file(name, _merge_lines(store.read_file(name) or (), lines))
 
 
-def read_audit_segments(layout: SiteLayout) -> Iterator[tuple[str, Lines]]:
-    """Yield the name and the intact lines of each segment, with those that are still in the write-ahead log."""
+def read_audit_segments(layout: SiteLayout, names: Container[str] | None = None) -> Iterator[tuple[str, Lines]]:
+    """Yield the name and the intact lines of each segment, or of `names`, with those still in the log."""
     log, store = LogSegments(layout), create_audit_store(layout)
     logged_lines = {
         name + LOG_SUFFIX: tuple(entry.line for entry in entries)
@@ -72,4 +72,5 @@ def read_audit_segments(layout: SiteLayout) -> Iterator[tuple[str, Lines]]:
         if (entries := log.read_entries(name, AuditLineEntry))
     }
     for name in sorted({*store.list_names(), *logged_lines}):
-        yield name, _merge_lines(store.read_file(name) or (), logged_lines.get(name, ()))
+        if names is None or name in names:
+            yield name, _merge_lines(store.read_file(name) or (), logged_lines.get(name, ()))
