@@ -82,7 +82,9 @@ class WorkerPool:
             is_large = any(info.metacell_count >= _MIN_METACELL_COUNT for info in self._registry.list_datasets())
             worker_count = self._thread_count // 2 * is_large
         while len(self._supervisors) < worker_count:
-            connect = partial(start_local_worker, self._thread_count, self._layout.dataset_roots)
+            connect = partial(
+                start_local_worker, max(self._thread_count // worker_count, 1), self._layout.dataset_roots
+            )
             name = f"process {len(self._supervisors) + 1}"
             self._supervisors.append(
                 asyncio.create_task(self._supervise_continuously(name, connect, _MAX_RESTART_DELAY_SECONDS))
