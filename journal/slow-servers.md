@@ -51,6 +51,12 @@ The pages still carry the whole sets of sites. With the bounded rate, sending on
 A link that either end watches, because it has an unfinished run, is pulled within 10 s instead of 22 minutes with 132 servers.
 The puller's own view would not do: the end that has missed the run is the one that has to pull.
 
+## Replays went first
+
+Every queue served the oldest run first, and a replay is always older than a new run. It now has the time at which it entered the
+queue, plus 10 s. Putting replays last for good would starve them at a site that is always busy. After the loss of 210 results, a new
+run ended after 3 replays; before, it waited for most of them.
+
 ## Restarts while one of three servers is down
 
 Both sites of a pair restart, and neither can pull the dead server. By [the levels](catch-up-levels.md) neither counts, so even a

@@ -467,6 +467,12 @@ class SiteStatus(Message, frozen=True):
     """The site's ready workers, and all that it expects."""
 
 
+class StartFailure(Message, frozen=True):
+    """Instead of a status, from a site that cannot open its storage. Protocol version 5 adds it."""
+
+    reason: Annotated[str, msgspec.Meta(max_length=1000)]
+
+
 class ServerStatus(Message, frozen=True):
     """Sent to a site or a shard on connect and on every change."""
 
@@ -551,6 +557,6 @@ _Replication = Pull | Page | RecordsChanged | Withdrawals | Membership
 _AtlasToSite = AtlasMessage | ComputeAtlasSummary | ComputePopulations | ReleaseRelayed | AlignmentReply
 _AtlasToServer = AtlasReply | AtlasSummary | Populations | RelayRelease | RequestAlignment
 ServerToSite = RunMessage | ReleaseMessage | _AtlasToSite | Close | _Replication | ServerStatus
-SiteToServer = RunReply | ReleaseReply | _AtlasToServer | _Replication | Catalog | SiteStatus
+SiteToServer = RunReply | ReleaseReply | _AtlasToServer | _Replication | Catalog | SiteStatus | StartFailure
 ServerToShard = Solve | Align | ServerStatus | Membership | AttachToServer
 ShardToServer = Solved | Aligned | ShardStatus | Membership

@@ -46,6 +46,7 @@ class SiteLink:
     sent_status: messages.ServerStatus | None = None
     has_catalog: bool = False
     """A restored site reports its status before it may publish its catalog."""
+    start_failure: str | None = None
     withdrawal_error: str | None = None
     """Why this server could not store the site's withdrawals. A site sends its first status only after that."""
 
@@ -315,6 +316,8 @@ class SiteRegistry:
                 (self.replaying_sites.add if message.missing_results else self.replaying_sites.discard)(site)
                 self._send_status(link)
                 self._on_change()
+            case messages.StartFailure():
+                link.start_failure = message.reason
             case messages.Catalog():
                 self.received_catalogs[site], link.has_catalog = message, True
                 await self.store_catalog(site, message)

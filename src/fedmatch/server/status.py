@@ -66,6 +66,8 @@ def _list_site_delays(record: RunRecord, scheduler: Scheduler) -> list[_Delay]:
             reason = f"site {site} has been unreachable for {seconds:.0f} s"
             if (link := sites.links.get(site)) and link.withdrawal_error:
                 reason = f"site {site} waits for server {scheduler.name}: {link.withdrawal_error}"
+            elif link and link.start_failure:
+                reason = f"site {site} cannot start: {link.start_failure}"
             delays.append(_Delay(reason, seconds >= scheduler.deadline_seconds, site))
         elif conflict := scheduler.members.describe_conflict(site):
             delays.append(_Delay(conflict, True, site))

@@ -125,7 +125,6 @@ def test_error_and_dashboard_name_a_server_that_cannot_write_its_ledger():
     simulate_scenario(execute_schedule, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site connects only once it has opened its storage")
 def test_site_that_starts_on_a_full_disk_reports_the_cause():
     async def execute_schedule(scenario):
         await scenario.submit_runs()
@@ -133,6 +132,7 @@ def test_site_that_starts_on_a_full_disk_reports_the_cause():
             await scenario.restart_nodes(SITE)
             run_id = await scenario.submit_runs()
             reason = (await scenario.call_client("get_status", run_id)).reason
-        assert "disk is full" in reason
+        assert reason == f"site {SITE} cannot start: database or disk is full"
+        assert (await scenario.call_client("wait_for_run", run_id, timeout_seconds=60)).state == "succeeded"
 
     simulate_scenario(execute_schedule)

@@ -26,7 +26,7 @@ from fedmatch.transport.endpoints import DialLimiter, maintain_connection
 from fedmatch.transport.gossip import exchange_membership, store_membership
 from fedmatch.transport.membership import MembershipStore
 
-_SERVER_LINK = LinkOptions(messages.ServerToSite, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
+SERVER_LINK = LinkOptions(messages.ServerToSite, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 _UNKNOWN_STATUS = messages.ServerStatus(False, messages.NodeVersion(0, 0))
 _RETRY_SECONDS = 1.0
 _RUN_POLL_SECONDS = 2.0
@@ -112,7 +112,7 @@ class ServerLinks:
             maintain_connection,
             self._layout.directory,
             path=messages.SITE_PATH,
-            options=_SERVER_LINK,
+            options=SERVER_LINK,
             on_connection=self._serve_server,
             proxy=self._layout.config.proxy,
             limiter=DialLimiter(),

@@ -32,6 +32,7 @@ from fedmatch.site.daemon.runs import RunQueue
 from fedmatch.site.daemon.scrubber import Scrubber
 from fedmatch.site.daemon.selection import SelectionResolver
 from fedmatch.site.daemon.site_state import SiteState
+from fedmatch.site.daemon.start_failure import open_storage
 from fedmatch.site.daemon.workers.pool import WorkerPool
 from fedmatch.site.governance.message_rules import get_message_rule
 from fedmatch.site.governance.verification import list_stores
@@ -317,5 +318,5 @@ async def serve_site(directory: Path) -> None:
         replace_weak_floors(layout, layout.config.thread_count or count_cores())
     except (FedmatchError, OSError) as error:  # The site still serves its results, and tries again.
         _LOGGER.error("cannot migrate the site: %s", error)
-    site = await ledger.retry_until_available(lambda: _Site(layout, ledger))
+    site = await open_storage(layout, lambda: _Site(layout, ledger))
     await site.serve()

@@ -88,6 +88,7 @@ MESSAGE_RULES: dict[type, MessageRule] = {
     # Catalog, status, catch-up and membership.
     messages.Catalog: MessageRule(True, "catalog", ("datasets", "researchers", "linkable_features")),
     messages.SiteStatus: _CONTROL,
+    messages.StartFailure: _CONTROL,
     messages.ServerStatus: _REQUEST,
     messages.Pull: _CONTROL,
     messages.Page: _CONTROL,
