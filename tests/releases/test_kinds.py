@@ -51,8 +51,8 @@ def test_kind_has_its_own_documented_policy_key_that_forbids_by_default(name):
 @pytest.mark.parametrize(
     ("sender", "kind", "names", "message"),
     [
-        ("rna", "cells", (), "cells is no kind of release; this site knows labels, genes"),
-        ("protein", "genes", ("CD4",), "invalid request for genes: .*sender"),
+        ("rna", "Cells", (), "Cells is no kind of release; this site knows labels, genes"),
+        ("protein", "genes", ("CD4",), "the protein site of a run sends no genes"),
         ("rna", "genes", (), "invalid request for genes: .*names"),
         ("rna", "labels", ("type", "subtype"), "invalid request for labels: .*names"),
     ],

@@ -87,7 +87,9 @@ def test_export_expands_only_what_it_asks_for_and_reports_an_absent_gene(cluster
     np.testing.assert_allclose(imputed["T_NK"], imputed.iloc[:, [0, 2]].mean(axis=1), rtol=1e-5)
     for values in frames.values():
         np.testing.assert_allclose(values, imputed, rtol=1e-6)
-    everything = load_imputed(directory, run_id, genes="*")
+    result = load_result(directory, run_id, selection=create_selection("*"))
+    everything, warning = result.obsm["match_imputed"], result.uns["match"]["gene_warning"]
+    assert " more" in warning and len(warning) < 5000
     assert everything.shape[1] == len(plain.uns["match"]["profiles"])
     assert everything[GENES[0]].equals(imputed[GENES[0]])
 

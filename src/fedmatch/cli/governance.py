@@ -101,7 +101,8 @@ def _print_totals(entries: Iterable["AuditEntry"]) -> None:
 
     for run_id, group in groupby(summarize_entries(select_messages()), lambda summary: summary.run_id):
         summaries = list(group)
-        title = f"Run {run_id} of {summaries[0].researcher}" if run_id else "Published datasets"
+        title = "Published datasets" + " and atlases" * any(summary.kind != "catalog" for summary in summaries)
+        title = f"Run {run_id} of {summaries[0].researcher}" if run_id else title
         last_time = max(summary.last_time for summary in summaries)
         print(f"{title}, {summaries[0].first_time:%Y-%m-%d %H:%M:%SZ} to {last_time:%Y-%m-%d %H:%M:%SZ}")
         for summary in summaries:

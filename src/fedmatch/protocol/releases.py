@@ -16,7 +16,7 @@ MAX_GENE_COUNT = 100
 CONTENT_VERSION = 4
 """Fixes how a stored release is exported. Releases up to 0.4.0 stored no version."""
 
-ReleaseKind = Annotated[str, msgspec.Meta(pattern=r"^[a-z_]{1,64}\Z")]
+ReleaseKind = Annotated[str, msgspec.Meta(pattern=r"^[\w-]{1,64}\Z")]
 RequestedName = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
 
 

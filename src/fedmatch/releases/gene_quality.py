@@ -16,6 +16,7 @@ from fedmatch.numerics.linear_algebra import sum_rows
 
 PREDICTABILITY_STEP_COUNT = 10
 _MIN_PREDICTABILITY = 0.2
+_MAX_NAMED_COUNT = 200
 USABLE, UNASSESSED = "usable", "unassessed"
 _DESCRIPTIONS = {
     "withheld": "NaN, because too few cells or donors express them, they do not vary, or they were not sent",
@@ -74,8 +75,14 @@ def assess_gene(is_withheld: bool, is_suppressed: bool, step_count: int) -> Gene
     return GeneQuality(USABLE if predictability >= _MIN_PREDICTABILITY else "poorly_predicted", predictability)
 
 
+def join_names(names: Sequence[str]) -> str:
+    """An export of all profiles can have thousands."""
+    omitted_count = len(names) - _MAX_NAMED_COUNT
+    return ", ".join(names[:_MAX_NAMED_COUNT]) + f" and {omitted_count:,} more" * (omitted_count > 0)
+
+
 def describe_unusable_genes(qualities: Mapping[str, GeneQuality], noun: str = "genes") -> str | None:
-    """Name every such gene, because a CSV file has no metadata that could list them."""
+    """Name the genes, because a CSV file has no metadata that could list them."""
     groups: dict[str, Sequence[str]] = {
         status: names
         for status in _DESCRIPTIONS
@@ -83,5 +90,5 @@ def describe_unusable_genes(qualities: Mapping[str, GeneQuality], noun: str = "g
     }
     if not groups:
         return None
-    causes = ". ".join(f"These are {_DESCRIPTIONS[status]}: {', '.join(names)}" for status, names in groups.items())
+    causes = ". ".join(f"These are {_DESCRIPTIONS[status]}: {join_names(names)}" for status, names in groups.items())
     return f"do not rely on {sum(map(len, groups.values()))} of the {len(qualities)} imputed {noun}. {causes}"

@@ -5,6 +5,7 @@ kind's policy key is also a field of the policy file's format. tests/releases/te
 """
 
 from collections.abc import Sequence
+from typing import get_args, get_type_hints
 
 import msgspec
 
@@ -29,6 +30,8 @@ def validate_request(request: ReleaseRequest) -> None:
     if request.kind not in KINDS:
         raise RejectionError("failed", f"{request.kind} is no kind of release; this site knows {', '.join(KINDS)}")
     fields = {name: value for name, value in msgspec.to_builtins(request).items() if name not in _COMMON_FIELDS}
+    if request.sender not in get_args(get_type_hints(KINDS[request.kind].Request)["sender"]):
+        raise RejectionError("failed", f"the {request.sender} site of a run sends no {request.kind}")
     try:
         msgspec.convert(fields, KINDS[request.kind].Request)
     except msgspec.ValidationError as error:

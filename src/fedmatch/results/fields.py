@@ -16,7 +16,7 @@ from fedmatch.lineages.names import CALL_NAMES, UNKNOWN_INDEX
 from fedmatch.lineages.overlap import read_overlap
 from fedmatch.lineages.reasons import FILTERED, MATCHED, REASON_NAMES
 from fedmatch.lineages.unmatched import describe_unmatched_populations
-from fedmatch.releases.gene_quality import UNASSESSED, GeneQuality, describe_unusable_genes
+from fedmatch.releases.gene_quality import UNASSESSED, GeneQuality, describe_unusable_genes, join_names
 from fedmatch.releases.interfaces import LabelField, ReceivedRelease
 from fedmatch.releases.kinds import apply_releases
 from fedmatch.releases.selection import NO_SELECTION, FeatureSelection
@@ -63,7 +63,7 @@ def _tabulate_qualities(qualities: dict[str, GeneQuality]) -> pd.DataFrame:
 def _describe_missing_members(members: dict[str, list[str]]) -> str | None:
     if not (genes := list(dict.fromkeys(gene for names in members.values() for gene in names))):
         return None
-    return f"the means of the gene sets omit {len(genes)} gene(s) without a profile: {', '.join(genes)}"
+    return f"the means of the gene sets omit {len(genes)} gene(s) without a profile: {join_names(genes)}"
 
 
 def _read_cell_values(name: str, cells: Cells) -> Array:
