@@ -8,10 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import PurePath
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
 
+from fedmatch.datasets.store.segments import VALUES_FIELD, decode_values
 from fedmatch.deploy.backup import write_backup
 from fedmatch.errors import UnavailableError
 from fedmatch.site.commands import prepare
@@ -29,7 +31,6 @@ from tests.site.donors.runs import store_run
 from tests.site.governance.cohorts import ALL_COUNTS, PERSON_COUNT, REMAINING_COUNTS, create_other_cohort, get_persons
 from tests.system.commands import wait_until
 
-_ARROW_MESSAGE_PREFIX = b"\xff" * 4
 _OTHER_PERSONS = set(range(PERSON_COUNT)) - {1}
 
 
@@ -53,15 +54,24 @@ def plant_markers(cells):
     return cells
 
 
+def iterate_segments(content):
+    """Yield the field and the bytes of each segment of a partition's file, as docs/cell-store.md describes it."""
+    index_length = int.from_bytes(content[-16:-8], "little")
+    for field, records in msgspec.msgpack.decode(content[-16 - index_length : -16])["fields"].items():
+        for _, offset, length, _ in np.frombuffer(records, "<u8").reshape(-1, 4).tolist():
+            yield field, content[offset : offset + length]
+
+
 def decompress_file(name, content):
     """Append the segments of a partition without compression, including unused entries of their dictionaries."""
-    source, output = pa.BufferReader(content), pa.BufferOutputStream()
-    while PurePath(name).suffix in (".values", ".annotations") and content.startswith(
-        _ARROW_MESSAGE_PREFIX, source.tell()
-    ):
-        table = pa.ipc.open_stream(source).read_all()
-        with pa.ipc.new_stream(output, table.schema) as writer:
-            writer.write_table(table)
+    output, is_partition = pa.BufferOutputStream(), PurePath(name).suffix in (".values", ".annotations")
+    for field, data in iterate_segments(content) if is_partition else ():
+        if field == VALUES_FIELD:
+            output.write(decode_values(data).values.tobytes())
+        else:
+            table = pa.ipc.open_stream(data).read_all()
+            with pa.ipc.new_stream(output, table.schema) as writer:
+                writer.write_table(table)
     return content + output.getvalue().to_pybytes()
 
 
