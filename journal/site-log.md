@@ -58,6 +58,9 @@ A group is rarely shared on a fast disk: the site commits 100 times a second, an
 flushes and the loop alone exceed 0.05 core-s. Fewer rounds or messages would cut both. The process no longer limits the
 burst: its loop was busy for 1.2 s of 4.1.
 
+Not built, and together perhaps 15% of the process: an asyncio protocol instead of streams for the workers' channels, and one job
+on a thread instead of six when a run opens. Flushing a new segment's directory beside its first write would save a slow disk one flush in 5 s.
+
 ## Options
 
 | Option | Finding |
@@ -78,7 +81,8 @@ burst: its loop was busy for 1.2 s of 4.1.
 - A group that failed on one disk stayed on the other, so commands and the next process used an outcome with one copy. The log now
   overwrites the frames of a failed request. If that fails too, a later entry of the same run wins the tie.
 - The fault check read only the data directory's copy of the log at a restart, and reported a lost record in an experiment that damages single
-  copies. Its record was not kept, so that cause is inferred. With both copies read, 45 faults of the storage gave no violation.
+  copies. Its record was not kept, so that cause is inferred. With both copies read, 45 faults of the storage gave no violation,
+  nor did 30 power losses and full disks on real volumes.
 - Four scenarios of the simulator no longer lost what they meant to lose, because the mirror's log still had it. They apply the log first.
 
 ## The audit entry with one flushed copy
