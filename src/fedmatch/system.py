@@ -6,6 +6,7 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 PARENT_PID_VARIABLE = "FEDMATCH_PARENT_PID"
 """A node that has this environment variable stops once the process with that id is no longer its parent."""
@@ -42,10 +43,21 @@ def create_thread_pool(thread_count: int, added_niceness: int = 0) -> ThreadPool
     return ThreadPoolExecutor(thread_count, initializer=configure_thread)
 
 
+def count_idle_cores() -> int:
+    """Return the machine's cores minus its threads that are runnable right now."""
+    runnable_count = int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])
+    return max((os.cpu_count() or 1) - runnable_count, 0)
+
+
 def configure_allocator() -> None:
     """Let all threads reuse each other's freed arrays, instead of faulting in new pages; see journal/speed-sites.md."""
     for parameter, value in ((_M_ARENA_MAX, 1), (_M_MMAP_THRESHOLD, 32 << 20), (_M_TRIM_THRESHOLD, 512 << 20)):
         ctypes.CDLL(None).mallopt(parameter, value)
+
+
+def populate_heap(byte_count: int) -> None:
+    """Fault in pages for later arrays. After `configure_allocator`, under 32 MiB of them stay with the process."""
+    bytearray(byte_count)
 
 
 def release_free_memory() -> None:

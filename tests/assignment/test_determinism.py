@@ -51,3 +51,18 @@ def test_result_does_not_depend_on_the_instruction_set():
         text=True,
     )
     assert output.split() == compute_case_digests()
+
+
+@pytest.mark.parametrize(("idle_core_count", "expected"), [(0, 1), (2, 3), (30, 4)])
+def test_threads_are_limited_to_the_idle_cores_of_each_solve(idle_core_count, expected):
+    threads, indices, barrier = ScanThreads(), set(), threading.Barrier(expected, timeout=30)
+    threads.set_thread_count(4)
+    threads.limit_threads(0)
+    threads.limit_threads(idle_core_count)
+
+    def record_thread(thread_index, _):
+        indices.add(thread_index)
+        barrier.wait()
+
+    threads.process_items(record_thread, range(2 * expected))
+    assert indices == set(range(expected)) and threads.thread_count == expected

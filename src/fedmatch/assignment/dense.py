@@ -14,10 +14,10 @@ from fedmatch.assignment.products import (
     MAX_DOT,
     MAX_SHIFT_COUNT,
     WIDTH,
-    WORD_COUNT,
     Integer,
     Ring,
     add_rows,
+    compute_bias,
     compute_biases,
     create_ring,
     fill_values,
@@ -49,13 +49,16 @@ class _DenseSide(NamedTuple):
 
 
 @compile_borrowing
-def _fill_dots(words: Array, biases: Array, blocks: Array, ring: Ring, dots: Array) -> None:
-    slab_count = words.shape[1] // WORD_COUNT
-    for first_row in range(0, len(words), 2):
+def _fill_dots(vectors: Array, blocks: Array, ring: Ring, dots: Array) -> None:
+    slab_count = vectors.shape[1] // DIMENSION
+    for first_row in range(0, len(vectors), 2):
         for half in range(2):
-            fill_values(dots[first_row + half], np.int64(-biases[first_row + half]))
+            bias = 0
             for slab in range(slab_count):
-                repeat_vector(ring, half, slab * WIDTH, words[first_row + half, slab * WORD_COUNT :])
+                values = vectors[first_row + half, slab * DIMENSION : (slab + 1) * DIMENSION]
+                repeat_vector(ring, half, slab * WIDTH, values.view(np.uint16))
+                bias += compute_bias(values)
+            fill_values(dots[first_row + half], -bias)
         add_rows(blocks, ring.values, slab_count, dots[first_row], dots[first_row + 1])
 
 
@@ -150,7 +153,7 @@ class DotMatrix:
         left = pad_vectors(left, row_count + row_count % 2, slice(row_count))
         right = pad_vectors(right, column_count + -column_count % BLOCK_SIZE, slice(column_count))
         self._dots = allocate_aligned((len(left), len(right)), np.int16)
-        _fill_dots(left.view(np.uint16), compute_biases(left), pack_blocks(right).ravel(), create_ring(), self._dots)
+        _fill_dots(left, pack_blocks(right).ravel(), create_ring(), self._dots)
 
     def find_maxima(self, step: int) -> tuple[Array, Array]:
         """Return each row's maximum over every `step`-th column, and each column's over every `step`-th row."""

@@ -42,7 +42,7 @@ from fedmatch.assignment.threads import SCAN_THREADS
 from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined
 
 CANDIDATE_COUNT = BUCKET_COUNT
-_MIN_THREAD_BATCH_COUNT = 4
+_MIN_THREAD_BATCH_COUNT = 8
 
 
 class ScanSettings(NamedTuple):

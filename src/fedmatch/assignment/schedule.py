@@ -10,9 +10,9 @@ from fedmatch.assignment.dense import solve_densely
 from fedmatch.assignment.pruning import EXACT_SCALE
 from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, ScanSettings
 
-_SETTINGS = PassSettings(epsilon=7, scale=4, depth=138, staleness=138, round_count=600, wave_count=1)
+_SETTINGS = PassSettings(epsilon=5, scale=4, depth=170, staleness=200, round_count=600, wave_count=1)
 _SMALL_SIDE_SIZE = 30_000  # The scale grows by this over a side's size, as its blocks widen.
-_FIRST_ROUND_COUNTS = (16, 60)  # Short first passes keep one side's bids from shifting all prices.
+_FIRST_ROUND_COUNTS = (12, 36, 100)  # Short first passes keep one side's bids from shifting all prices.
 _FIRST_RESCAN_INDEX = 2
 _PHASE_LENGTH, _MAX_PHASE_COUNT = 12, 20
 _EPSILON_FACTOR, _MAX_FACTOR = 4, 64

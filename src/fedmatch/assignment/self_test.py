@@ -7,7 +7,7 @@ import numpy as np
 from fedmatch.assignment.products import DIMENSION
 from fedmatch.assignment.solver import solve_assignment
 
-_EXPECTED_DIGEST = "f1a1c1cc2bb6db11"
+_EXPECTED_DIGEST = "027814bb2ca1e736"
 _SIZE, _COPY_COUNT = 1200, 100
 
 

@@ -43,7 +43,8 @@ def compute_weighted_directions(values: Array, agreement: Array) -> Array:
     weights = compute_power(np.maximum(agreement, 0) + METHOD.agreement_offset, METHOD.agreement_exponent)
     selected = select_links(agreement, METHOD.max_link_count)
     weights = weights[selected] / np.sqrt(compute_mean(np.square(weights[selected]))).astype(np.float32)
-    return compute_directions(values.take(selected, axis=1) * weights, METHOD.centering, METHOD.norm_floor)
+    values = values.take(selected, axis=1) if len(selected) < len(agreement) else values
+    return compute_directions(values * weights, METHOD.centering, METHOD.norm_floor)
 
 
 def select_links(merits: Array, count: int) -> Array:

@@ -16,9 +16,11 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.spec import ALGORITHM_VERSION, SIDES
 from fedmatch.shard.links import ServerLinks
 from fedmatch.shard.worker import Worker
-from fedmatch.system import get_default_thread_count
+from fedmatch.system import count_idle_cores, get_default_thread_count, populate_heap
 from fedmatch.transport.config import NodeConfig, load_node_config
 
+_HEAP_BYTES = 30 << 20
+"""About what a final solve of 60,000 meta-cells needs. Its page faults would take a tenth of the first one."""
 _SOLVE_SECONDS = Summary("fedmatch_solve_seconds", "Duration of the solves that this shard has led.")
 
 
@@ -45,6 +47,7 @@ def _align(message: messages.Align) -> messages.Aligned:
 def _solve(message: messages.Solve) -> messages.Solved:
     if message.algorithm_version != ALGORITHM_VERSION:
         raise InputError(f"the run has algorithm version {message.algorithm_version}, expected {ALGORITHM_VERSION}")
+    SCAN_THREADS.limit_threads(count_idle_cores())
     with _SOLVE_SECONDS.time():
         protein, rna = (decode_arrays(message.summaries[side]) for side in SIDES)
         solution = solve_round(message.parameters, message.previous_reports, protein, rna)
@@ -62,4 +65,5 @@ async def serve_shard(directory: Path) -> None:
     SCAN_THREADS.set_thread_count(config.thread_count or get_default_thread_count())
     check_kernels()
     check_solver()
+    populate_heap(_HEAP_BYTES)
     await _Shard(directory, config).serve()

@@ -128,6 +128,7 @@ def _list_replacements(loop, network, databases):
         shard: {
             "check_kernels": bool,
             "check_solver": bool,
+            "populate_heap": bool,
             "Worker": lambda: SimpleNamespace(execute_call=lambda solve, _: asyncio.sleep(0.3, solve())),
             "_solve": solve_round,
         },
