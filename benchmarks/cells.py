@@ -107,8 +107,10 @@ class Table:
         sizes, has_ended, start = [0.0], threading.Event(), time.monotonic()
         start_seconds = add_processes(lambda process: sum(process.cpu_times()[:4]))
         threading.Thread(target=poll_memory, daemon=True).start()
-        yield
-        has_ended.set()
+        try:
+            yield
+        finally:
+            has_ended.set()
         core_seconds = add_processes(lambda process: sum(process.cpu_times()[:4])) - start_seconds
         self.add_row(name, core_seconds, time.monotonic() - start, int(max(sizes)))
 
