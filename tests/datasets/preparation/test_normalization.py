@@ -32,3 +32,11 @@ def test_genes_with_a_small_total_are_log_transformed(total):
 
     actual = normalize_genes(total * counts / counts.sum(axis=1, keepdims=True), "intensities")
     assert np.corrcoef(actual, normalize_genes(counts, "counts"))[0, 1] > 0.99
+
+
+def test_block_of_one_feature_does_not_hold_the_memory_of_the_others():
+    block = compress_matrix(np.ones((100, 1000), np.float32))
+    normalization = fit_normalization([block], 1000, "rna", "counts")
+    selected = normalize_block(block, normalization, np.array([7]))
+    for array in (selected.features, selected.values):
+        assert (array if array.base is None else array.base).size == 100

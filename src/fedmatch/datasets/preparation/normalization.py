@@ -134,10 +134,11 @@ def normalize_block(block: Block, normalization: Normalization, feature_indices:
     columns[feature_indices] = np.arange(len(feature_indices))
     output = Block(np.zeros_like(block.offsets), np.empty_like(block.features), np.empty_like(block.values))
     _scale_entries(block, normalization, columns, output)
-    features, values = output.features[: output.offsets[-1]], output.values[: output.offsets[-1]]
+    for array in (output.features, output.values):  # A view of a few features would keep the memory of all.
+        array.resize(output.offsets[-1], refcheck=False)
     if not normalization.is_identity:
-        apply_signed_log1p(values)
-    return Block(output.offsets, features, values)
+        apply_signed_log1p(output.values)
+    return output
 
 
 def read_normalized_blocks(

@@ -33,6 +33,7 @@ from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.results import read_record, read_stored_result
 from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
+from fedmatch.storage.limits import describe_memory_error
 from fedmatch.system import configure_allocator
 
 
@@ -99,6 +100,8 @@ def compute_output(directory: Path, job: Job) -> JobOutput:
         registration = find_version(layout := load_layout(directory), job.dataset_name, job.dataset_digest)
         source_digest = registration.read_source_state().digest
         return JobOutput(_run_job(layout, registration, job), source_digest)
+    except MemoryError as error:
+        return JobOutput(_convert_error(job, UnavailableError(describe_memory_error(error))), None)
     except (FedmatchError, OSError) as error:
         rejection = _convert_error(job, error)
         return JobOutput(rejection, None if rejection.kind == "unavailable" else source_digest)
