@@ -121,3 +121,9 @@ def test_best_dots_are_exact():
 def test_invalid_vectors_are_refused(left, message):
     with pytest.raises(ValueError, match=message):
         solve_assignment(left, np.ones((3, 4), np.int8), 0)
+
+
+@pytest.mark.parametrize("name", ["skew_round2", "skew_round0"])
+def test_wide_clusters_get_wider_scans_and_need_no_repair(shared_data, monkeypatch, name):
+    monkeypatch.setattr(schedule, "repair_auction", lambda *arguments: pytest.fail("the first certificate has failed"))
+    solve_assignment(*load_shared_input(shared_data, name))

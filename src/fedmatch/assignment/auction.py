@@ -13,6 +13,8 @@ from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, ScanSettings
 from fedmatch.assignment.state import Side, build_heaps, equalize_duals
 
 _MAX_REFRESHED_BLOCKS = 16
+_SAMPLE_STRIDE = 32  # In blocks.
+_MAX_MEAN_MISS = 0.5  # The later scans miss more, so that 1 mostly ends in a repair.
 _MIN_RESCAN_SCALE = 12  # Scattered bidders are far from their batch's centroid, and a miss makes a bid too high.
 
 
@@ -32,6 +34,7 @@ class Auction:
         rows, columns = Side(left), Side(right)
         self._scanners = {rows: Scanner(rows.index, columns.index), columns: Scanner(columns.index, rows.index)}
         self.rows, self.columns, self.threshold = rows, columns, threshold
+        self.min_scale = 0  # The scale that this problem's estimated scans need.
 
     def _scan_candidates(
         self, bidders: Side, targets: Side, entries: Array, hints: Array, settings: PassSettings
@@ -99,6 +102,19 @@ class Auction:
     def compute_excess(self) -> float:
         """Return what the active entries add to the gap, for each row."""
         return (self.rows.sum_active_duals() + self.columns.sum_active_duals()) / len(self.rows.entries)
+
+    def calibrate_scale(self, scale: int, depth: int) -> None:
+        """Set `min_scale` to the first from `scale` on at which sampled rows miss little of their best scores."""
+        entries = self.rows.entries[self.rows.entries // BLOCK_SIZE % _SAMPLE_STRIDE == _SAMPLE_STRIDE // 2]
+        prices, hints = self.columns.get_prices(), self.rows.hints[entries]
+
+        def sum_maxima(settings: ScanSettings) -> int:
+            return int(self._scanners[self.rows].find_maxima(prices, settings, entries, hints).sum())
+
+        limit = sum_maxima(ScanSettings(self.threshold)) - _MAX_MEAN_MISS * len(entries)
+        while sum_maxima(ScanSettings(self.threshold, scale, depth)) < limit:
+            scale += 1
+        self.min_scale = scale
 
     def compute_feasible_duals(self, prices: Array) -> Array:
         """Return the smallest row duals that, with the columns' `prices`, cover the weights of all pairs."""

@@ -10,8 +10,9 @@ from fedmatch.assignment.dense import solve_densely
 from fedmatch.assignment.pruning import EXACT_SCALE
 from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, ScanSettings
 
-_SETTINGS = PassSettings(epsilon=5, scale=4, depth=170, staleness=200, round_count=600, wave_count=1)
-_SMALL_SIDE_SIZE = 30_000  # The scale grows by this over a side's size, as its blocks widen.
+_SETTINGS = PassSettings(epsilon=5, scale=3, depth=170, staleness=200, round_count=600, wave_count=1)
+_SMALL_SIDE_SIZE = 40_000  # The scale grows by this over a side's size, as its blocks widen.
+_MIN_CALIBRATED_SIZE = 10_000
 _FIRST_ROUND_COUNTS = (12, 36, 100)  # Short first passes keep one side's bids from shifting all prices.
 _FIRST_RESCAN_INDEX = 2
 _PHASE_LENGTH, _MAX_PHASE_COUNT = 12, 20
@@ -29,7 +30,8 @@ REPAIR_EXCESSES = ((10.0, _MAX_EXCESS), (4.0, 4.0), (2.0, 4.0))
 
 def choose_settings(auction: Auction, repair_count: int = 0) -> PassSettings:
     """Return settings that miss fewer candidates for each repair."""
-    scale = _SETTINGS.scale + _SMALL_SIDE_SIZE // len(auction.columns.entries) + 3 * repair_count
+    scale = max(_SETTINGS.scale + _SMALL_SIDE_SIZE // len(auction.columns.entries), auction.min_scale)
+    scale += 3 * repair_count
     return _SETTINGS._replace(
         scale=min(scale, EXACT_SCALE - 1), staleness=_SETTINGS.staleness // 6 ** max(repair_count - 1, 0)
     )
@@ -87,7 +89,9 @@ def _solve_level(auction: Auction, excess: float) -> None:
             side.state.partners[side.entries] = np.where(partners < 0, -1, other.entries[partners])
     elif len(auction.rows.entries) > CANDIDATE_COUNT:
         _estimate_prices(auction, min(-(-size // _COARSEST_SIZE), _MAX_STRIDE), settings.scale)
-        _run_phases(auction, settings, excess, _MAX_EXCESS)
+        if size > _MIN_CALIBRATED_SIZE:
+            auction.calibrate_scale(settings.scale, settings.depth)
+        _run_phases(auction, choose_settings(auction), excess, _MAX_EXCESS)
     else:
         _run_phases(auction, settings, excess, _MAX_EXCESS, _MAX_FACTOR)
 
