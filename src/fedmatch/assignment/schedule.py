@@ -19,7 +19,7 @@ _PHASE_LENGTH, _MAX_PHASE_COUNT = 12, 20
 _EPSILON_FACTOR, _MAX_FACTOR = 4, 64
 _COARSEST_SIZE = 1000
 _MAX_STRIDE = 8
-_DENSE_EPSILONS = (448, 56, 7)
+_DENSE_EPSILONS = (448, 112, 28, 7)
 _PRICE_DISCOUNT = 35  # First prices that are too high take longer to correct than those that are too low.
 
 # A phase ends at one of these values of `Auction.compute_excess`. If it ends above `_MAX_EXCESS`, it has stalled.

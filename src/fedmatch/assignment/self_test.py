@@ -7,7 +7,7 @@ import numpy as np
 from fedmatch.assignment.products import DIMENSION
 from fedmatch.assignment.solver import solve_assignment
 
-_EXPECTED_DIGEST = "027814bb2ca1e736"
+_EXPECTED_DIGEST = "6bb79642857d7c13"
 _SIZE, _COPY_COUNT = 1200, 100
 
 
