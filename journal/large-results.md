@@ -21,7 +21,11 @@ large runs shared a disk.
 | Each stored run | 0.11, 0.12, 0.13 | 0.04, 0.04, 0.05 | 0.36, 0.48, 0.75 | 0.2, missed |
 
 Exports of a million cells in all three formats, with a label and genes, an atlas's export, the labels of the meta-cells and the
-report's page were compared with those of fd72958, and are equal.
+report's page were compared with those of fd72958, and are equal. With `experiments/tiled_export.py`, changed to CSV and to components of
+zero to fit the disk, 100 million cells took 0.92 GiB. An h5ad file of that size was not written.
+
+The limit found a fault that peak memory had hidden: a release of 10 genes from 1.5 million cells kept a view of each block's buffers
+for all genes, which were reserved but never touched. The limit also counts 1 GiB that Arrow's default allocator reserves, and 40 MB for each thread of each OpenBLAS.
 
 ## Exports
 
@@ -79,7 +83,8 @@ an XXH3 of each array, outside the digest, and a redacted dataset has no other c
 are found once for all runs, the residuals are dropped instead of zeroed, and the tombstone's random hashes are no longer deflated.
 
 The rest is copying: 4.5 GB are written twice and read six times. Two of those reads verify the new copies before the only others are deleted, and one
-decides whether a lost dataset has to be restored first. They stay.
+decides whether a lost dataset has to be restored first. They stay. A reused buffer for verifying (0.16 instead of 0.19 s
+for each GB) and a loop in place of `sendfile` (0.44 instead of 0.51) would gain 1 s together, and were left out.
 
 A stored result is decoded and encoded again in blocks, which takes 0.2 s; its two copies and their checksums take the rest. Renumbering the levels
 within each segment would take about a fifth of that, but a segment ends where its 257th level appears, so its bounds would still depend on the erased cells.
