@@ -14,4 +14,18 @@ resolved, before a file is prepared or a run is signed.
 | Let `--accept-inconclusive` accept them | Users pass that for a known weakness of their data, which says nothing about a shifted row in a file |
 | Check the genes of a panel file too | They are the steward's declaration of what a channel measures, and can correct a wrong name |
 
-**Left.** Markers and genes outside the table cannot be checked.
+## Accepted links, and those outside the table
+
+The lineage calls do not depend on the links, so the final round compares the two. A run is inconclusive if most meta-cells of the same two lineages
+choose partners of another lineage, at both sites. It reads the report's best partners and has no limit on size.
+
+I exchanged the genes of two lineages' markers in 54 runs on seven datasets. 25 failed anyway, and in 27 the lineage masks of the early rounds
+overruled the links, with at most 16% in a wrong lineage. The other two swapped B cells and monocytes, and are now refused.
+
+| Also tried | Why not |
+|---|---|
+| The share of all meta-cells with a conflicting partner | Right runs reach 0.25, and the swap has 0.32 |
+| One lineage at one site | A miscalled lineage has that in right runs, with up to 16% of a site |
+| The best partner by signature | It also finds the overruled swaps, but right runs reach 0.26, and swaps begin at 0.12 |
+
+**Left.** A swap within one lineage, or of lineages without a marker in the tables, cannot be seen.

@@ -61,3 +61,18 @@ spleen regions matches at most 1% of the partner's T cells. The test stays an ex
 
 **Left.** In an image, cells of other types can fill more than traces of an omitted lineage's populations. Halves of the donors of `mibi_dcis` without
 their T cells match 83 to 85% of the partner's, and regions of `mibi_breast` without B cells at least half of those. Such a filter must be stated as types.
+
+## A region needs the steward's declaration
+
+Both remaining cases are filters that omit a type and are stated as regions, and the tables above show that no limit on the selection separates
+them from whole regions. The statement came from the researcher, who has not seen the column.
+
+| Option | Why not |
+|---|---|
+| Refuse a selection that has holes in the coordinates | Images of one file overlap in their coordinates, a niche has holes too, and a group of donors or a suspension has no shape. Not built |
+| Accept a selection of whole donors as proved | Such a column already needs `cell_columns`, so it would save no declaration. Not built |
+| Treat an undeclared region as types | It would silently leave up to two thirds of the partner unmatched |
+| **Refuse a region unless the policy lists its column in `region_columns`** | Chosen |
+
+In `match` the custodian writes both the column and the option, so the option is the declaration. A false one still gives the figures above, and
+the two expected failures now mark that edge of the fault model. A filter of 0.4.0 means types, and matches under 25% of the spleen's T cells.

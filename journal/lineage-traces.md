@@ -33,16 +33,51 @@ was changed because of them. Unmodified, the ten pairs and those seven succeed a
 | Rule 3 from a quarter of the best ratio on, instead of half | 2 wrong runs remain, but a simulated suspension keeps 75% of the cells of its common lineages, instead of over 85% |
 | Rule 3 from the calls of the meta-cell's single cells | It would find a third to 0.6 of the wrong partners, but what leaves a site must depend only on means that meet the floors |
 
-**Left.**
+That left 21 wrong runs, so rule 2 was replaced.
 
-- The three undeclared runs are of `mimitou` without its T clusters. A fifth of the remaining protein meta-cells have CD3 and CD2, and neither CD56 nor
-  CD16, so they are T cells with a wrong label, and the matching is probably right. They stay in the benchmark.
-- The three declared runs are of `mibi_breast` with its T cells enriched to half. A third of those are in populations with another call, and mostly
-  their own markers agree with that call. The traces play no part.
-- The held-out run has stroma seven times rarer at the protein site, with a quarter of the RNA cells: the proportions of the T cells of `mibi_dcis`.
-- Doublets that a steward declares as a lineage mostly pass. Their support reaches 0.87, and true rare lineages begin at 0.5. `site prepare` now says not to declare traces.
+## Distinct meta-cells
 
-`tests/method/test_misleading_calls.py` has expected failures for the second and the last.
+**Cause.** The share of a call overstated the lineage. Without its T clusters, a fifth of `mimitou` is still called T: those are monocytes and B cells
+with a T cell attached, which I had taken for T cells with a wrong label. The populations that attracted the partner mostly had ratios of 1.1 to 3.3,
+or permitted two lineages, while real rare ones had 4.5 to 6.7.
+
+**Choice.** Two refusals in round 0, which change no matching.
+
+1. 30% of a site is of lineages whose *distinct* meta-cells are 12 times rarer at the partner. Shares are among the meta-cells that take part,
+   so a sorted file needs no exception. The limit on the support and its three parameters are deleted.
+2. 30% of a site is of lineages of which the run leaves out most at the partner. In an image, a quarter of the best ratio now makes a meta-cell
+   admixed. The six runs with half T cells left out 64% there, and all but two other runs at most 42%.
+
+| Runs: wrong, succeed | 0.4.0 | With the limit on the support | Now |
+|---|---|---|---|
+| `traces`, undeclared | 23, 95 | 3, 9 | 0, 0 |
+| Declared without the traces | 7, 181 | 3, 180 | 0, 174 |
+| Declared with them | 21, 110 | 15, 75 | 0, 16 |
+| `overlap` | 0, 77 | 1, 73 | 1, 74 |
+| `undeclared` | 0, 34 | 1, 26 | 1, 28 |
+
+The limits were chosen on these runs.
+
+| Also tried | Result |
+|---|---|
+| A ratio of 24 instead of 12 | 5 wrong runs declared with their traces, against 2, before rule 2 |
+| The flow between the final populations instead of the calls | 4 to 6 of those, and up to 4 undeclared |
+| Leave unmatched whatever chooses an indistinct population with 5 times its share | 21 wrong runs fall to 8 or 6 without a refusal, but the real pairs lose 0.007 to 0.029 in accuracy |
+| The same for a lineage with 10 times its distinct share | `cytof_marrow` loses 0.17 |
+| Rule 1 for the lymphocytes of a declared image too | It refused three single images of `mibi_breast` with 8% to 18% real T cells, of which one has no distinct meta-cell. A small cell among neighbours is a doublet by its markers, so their calls count |
+| Only the lower limit for admixed meta-cells | The worst image with half T cells falls from 32% to 28% |
+
+**Successes of 0.4.0 that are refused.** All were at most 19% wrong, and `--accept-inconclusive` or a declaration returns them.
+
+| Runs | Why no rule wins them back |
+|---|---|
+| A lineage reduced 20-fold: two declared, three undeclared | They are the experiment of `traces` with real strays. `cytof_blood` has 0.9% distinct T cells, and wrong runs have up to 3.9% |
+| Undeclared, with a large lineage removed: three | Only traces of it are called, as in the wrong runs |
+| `cytof_marrow` against sorted B or myeloid cells | Its panel has no pan marker of NK cells, which is the case that matched a fifth of a tumour |
+| Undeclared monocytes of `teaseq`; sorted B cells of the spleen | The lineage check cannot run; the link test gives p = 0.009 |
+
+**Left.** In `mibi_dcis`, a dim cell with a tumour cell attached has keratins and nothing else. With 3% of such doublets, 3.6% to 3.9% of the meta-cells are distinct,
+so the ratio is 11.5 to 13.3 and the run can pass. Real lineages that 0.4.0 matched rightly have 9.4 to 10.3. `tests/method/test_misleading_calls.py` has that expected failure.
 
 ## A check that cannot run
 

@@ -88,6 +88,36 @@ plain means would fix that, but would let a value below the floor decide what le
 Preparing 400,000 cells of `carcinoma` takes 87 s of CPU time for the RNA instead of 72 s, of which 82% are now shared instead of 1%, and 43 s
 for the markers as before. The peak memory is unchanged.
 
+## Withheld genes and the noise
+
+Runs over 15 site secrets, instead of three, showed two faults that means had hidden.
+
+**A withheld gene counted as absent.** One secret failed `mibi_breast` with all of the RNA, and left its tumour unmatched with a third. Its noise
+halved the pan-keratin, so the tumour's signature rested on keratin 6, whose gene the floor withholds. A declared run now omits constant links from the
+signatures, and that tumour's support rises from 0.09 to over 0.45. Restoring each marker's scale, as for small datasets, still failed that run. Beside the
+fix it only narrowed the spread, so the noise is unchanged.
+
+**Noisy means calibrated the calls of noiseless cells.** Those calls stay at the site, so they now use the means of all populations before the noise.
+With the scale restored, the deviation of the coverage between runs fell from 0.012 to 0.005, and that of the wrong lineages from 0.009 to 0.004.
+
+The mean loss stays. These are coverage / right / wrong lineage of `mibi_breast` with all of the RNA, over four to six draws of 97% of its cells.
+
+| Variant | Result |
+|---|---|
+| No floor | 0.924 / 0.806 / 0.119 |
+| The floor, before these fixes | 0.924 / 0.788 / 0.136; one run of six fails |
+| Without noise | 0.932 / 0.792 / 0.140 |
+| And with axes that ignore the donors; that are fitted on all cells; without mixing | 0.927 / 0.789 / 0.138; 0.932 / 0.797 / 0.135; 0.927 / 0.795 / 0.131 |
+| Cells calibrated without noise: on the shared populations; **on all** | 0.932 / 0.794 / 0.138; **0.920 / 0.789 / 0.131** |
+| And a donor's share of a half; regions of 3 meta-cells; no centring; no donor penalty | Right: 0.792; 0.789; 0.785; 0.788 |
+| And sharing regions from a fifth of mixable cells; mixing from 30% of a lineage | Right: 0.779; 0.776 |
+
+Six parameters of the cells' choice each changed the loss by under 0.003. I expected the noise to cause it, but what binds is the floor itself:
+a meta-cell of three donors is less pure, so its majority is right for 0.018 fewer cells, and a cell's candidates come from its meta-cell.
+
+With a third of the RNA, the B cells of one donor stay local, and the partner's abstain. Offering them the unknown meta-cells gains 0.004 to 0.015 in coverage, but
+in the smaller case all of it as wrong labels, so they keep abstaining. If the noise also hides the few NK cells, a partner that declares them loses 0.04.
+
 ## Stored datasets
 
 The format version stays 3, since datasets without the fault have to stay usable. The field `lineage_floor` marks the new rules.

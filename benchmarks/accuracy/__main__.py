@@ -133,7 +133,7 @@ def measure_trials(
 
 def update_reference(results: pd.DataFrame) -> None:
     columns = [*SCORE_COLUMNS, *(f"{side}_{name}" for side in SIDES for name in ("auroc", "wrong_lineage"))]
-    figures = average_seeds(results, ["dataset", "case"]).reindex(columns=columns)
+    figures = average_seeds(results[results["group"] != "undeclared"], ["dataset", "case"]).reindex(columns=columns)
     stored = pd.read_csv(REFERENCE_PATH, index_col=["dataset", "case"])
     pd.concat([stored.drop(figures.index, errors="ignore"), figures]).astype(float).round(4).to_csv(REFERENCE_PATH)
 

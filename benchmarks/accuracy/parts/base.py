@@ -13,7 +13,7 @@ from benchmarks.accuracy.runs import Run, execute_run
 from fedmatch.protocol.spec import SIDES
 
 REFERENCE_PATH = Path(__file__).parents[1] / "reference.csv"
-"""The figures of version 1 of the method, as means over the seeds."""
+"""The figures that `--update-reference` last stored, as means over the seeds."""
 SCORE_COLUMNS = [f"{side}_{name}" for side in SIDES for name in ("accuracy", "macro_recall")]
 MAX_LOSS = 0.01
 

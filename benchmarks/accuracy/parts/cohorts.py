@@ -46,7 +46,7 @@ def _summarize_tissue(results: pd.DataFrame) -> Iterator[Table | Check]:
     figures = average_seeds(results, ["dataset", "case"])
     columns = {
         name: select_columns(table, ("accuracy", "macro_recall", "wrong_lineage")).groupby("dataset", sort=False).mean()
-        for name, table in (("current", figures), ("version 1", read_reference(figures.index)))
+        for name, table in (("current", figures), ("reference", read_reference(figures.index)))
     }
     yield Table("P: from protein to RNA; R: from RNA to protein", pd.concat(columns, axis=1))
     details = select_columns(figures, ("accuracy", "wrong_lineage", "shared_unmatched", "auroc"))

@@ -59,14 +59,14 @@ def _summarize(results: pd.DataFrame) -> Iterator[Table | Check]:
     names = ("accuracy", "macro_recall")
     columns = {
         "current": select_columns(figures, names),
-        "version 1": select_columns(reference, names),
+        "reference": select_columns(reference, names),
         "best peer": select_columns(peers.add_prefix("protein_"), names).iloc[:, :2],
     }
     yield Table("P: from protein to RNA; R: from RNA to protein", _append_mean(pd.concat(columns, axis=1)))
     details = select_columns(figures, ("wrong", "shared_unmatched", "site_only_unmatched", "wrong_lineage"))
     yield Table("Shares of cells", _append_mean(details))
     details = select_columns(figures, ("auroc", "calibration_error"))
-    details = details.join(select_columns(reference, ["auroc"]).add_suffix(", version 1"))
+    details = details.join(select_columns(reference, ["auroc"]).add_suffix(", reference"))
     yield Table("match_score", _append_mean(details.join(figures.reindex(columns=["foscttm", "cpu_seconds"]))))
     details = select_columns(
         figures, ("label_auroc", "agreement_auroc", "label_calibration_error", "agreement_calibration_error")
@@ -84,7 +84,9 @@ def _summarize(results: pd.DataFrame) -> Iterator[Table | Check]:
     for name in names:
         yield from check_minimum(f"P {name} minus the best peer's", figures[f"protein_{name}"] - peers[name], 0)
     for column in SCORE_COLUMNS:
-        yield from check_maximum(f"loss of {column} against version 1", reference[column] - figures[column], MAX_LOSS)
+        yield from check_maximum(
+            f"loss of {column} against the reference", reference[column] - figures[column], MAX_LOSS
+        )
     yield from check_minimum("P accuracy of mibi_breast", figures["protein_accuracy"].get("mibi_breast"), 0.78)
     wrong_shares = select_columns(figures, ["wrong"])["P wrong"]
     yield from check_maximum("wrongly matched protein cells of mibi_breast", wrong_shares.get("mibi_breast"), 0.2)

@@ -49,13 +49,15 @@ def _summarize(results: pd.DataFrame) -> Iterator[Table | Check]:
         table.groupby("dataset", sort=False).mean() for table in (figures, read_reference(figures.index))
     )
     names = ("accuracy", "macro_recall")
-    columns = {"current": select_columns(figures, names), "version 1": select_columns(reference, names)}
+    columns = {"current": select_columns(figures, names), "reference": select_columns(reference, names)}
     yield Table("P: from protein to RNA; R: from RNA to protein", pd.concat(columns, axis=1))
     details = select_columns(figures, ("rare_recall", "shared_unmatched", "site_only_unmatched", "auroc"))
     yield Table("Details", details.join(figures.reindex(columns=["foscttm"])))
     yield check_no_failure(results)
     for column in SCORE_COLUMNS:
-        yield from check_maximum(f"loss of {column} against version 1", reference[column] - figures[column], MAX_LOSS)
+        yield from check_maximum(
+            f"loss of {column} against the reference", reference[column] - figures[column], MAX_LOSS
+        )
 
 
 def _create_part(description: str, **options) -> Part:
