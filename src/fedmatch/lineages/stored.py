@@ -27,6 +27,8 @@ class DatasetLineages(msgspec.Struct, frozen=True, omit_defaults=True):
     """The declared lineages whose cells the tables recognise so completely that no unknown meta-cell is of them."""
     local: tuple[str, ...] = ()
     """The declared lineages that the donor floor keeps local as a whole."""
+    is_mixed: bool = False
+    """Whether any lineage is mixed. The shares of the shared populations are then not those of the tissue."""
 
 
 class LineageMasks(NamedTuple):

@@ -169,13 +169,21 @@ def _measure_subtype_deficit(own: Populations, partner: Populations, agreement: 
     return -log_ratios / math.sqrt(typical * typical + error * error)
 
 
-def estimate_support(own: Populations, partner: Populations, agreement: Array, is_declared: bool) -> Array:
-    """Return the support of each own population, from 0 to 1. If `is_declared`, rarity is no sign of absence."""
-    excess = np.maximum(_measure_subtype_deficit(own, partner, agreement) - METHOD.max_subtype_deficit, 0)
+def estimate_support(
+    own: Populations, partner: Populations, agreement: Array, is_declared: bool, is_mixed: bool
+) -> Array:
+    """Return the support of each own population, from 0 to 1.
+
+    If `is_declared`, a rare lineage is no sign of absence. If a dataset `is_mixed`, neither is a rare subtype: mixing
+    averages the subtypes that differ between donors, so that the two compositions seem to agree.
+    """
     support = measure_similarity(own, partner, agreement)
     if not is_declared:
         support -= METHOD.abundance_weight * _measure_lineage_deficit(own, partner, agreement)
-    return np.clip(support - METHOD.subtype_deficit_weight * excess, 0, 1)
+    if not is_mixed:
+        excess = np.maximum(_measure_subtype_deficit(own, partner, agreement) - METHOD.max_subtype_deficit, 0)
+        support -= METHOD.subtype_deficit_weight * excess
+    return np.clip(support, 0, 1)
 
 
 def find_doubtful_support(protein: Populations, rna: Populations, agreement: Array) -> float:

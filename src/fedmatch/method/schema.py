@@ -55,6 +55,7 @@ _FINAL_SUMMARY = (_FIT | _POPULATIONS | _LINEAGES) | {
     "population_vectors": Field("int8", ("populations", DIMENSION_COUNT)),
     "population_selection": Field("int8", ("populations",)),
     "is_region": Field("uint8", (1,)),
+    "is_mixed": Field("uint8", (1,)),
     "populations": Field("int8", ("rows",)),
     "compactness": Field("int8", ("rows",)),
 }

@@ -14,9 +14,9 @@ from fedmatch.datasets.preparation.donors import count_donors
 from fedmatch.datasets.preparation.lineage_mixing import LineagePlan, create_empty_plan, plan_lineages
 from fedmatch.datasets.preparation.lineages import (
     LineageInput,
+    apply_lineage_floor,
     call_lineages,
     call_regions,
-    exclude_local_lineages,
     find_lineage_features,
 )
 from fedmatch.datasets.preparation.metacells import (
@@ -232,7 +232,7 @@ def fit_sample(
         shared_metacell_count=shared_count,
         feature_names=source.feature_names,
         donor_names=sample.donor_names,
-        lineages=exclude_local_lineages(lineages, plan.outcome.local, options),
+        lineages=apply_lineage_floor(lineages, plan.outcome, options),
         noise_secret=noise.secret if noise else b"",
         has_strict_floors=has_strict_floors,
         lineage_floor=plan.outcome if has_strict_floors and rules == Rules.CURRENT else None,

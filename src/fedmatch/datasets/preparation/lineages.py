@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedmatch.arrays import Array, Arrays
+from fedmatch.datasets.floors import LineageFloor
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.blocks import Block, expand_block, map_blocks
 from fedmatch.datasets.preparation.normalization import Normalization, linearize_values, read_normalized_blocks
@@ -185,13 +186,12 @@ def _add_rows(block: Block, groups: Array, sums: Array) -> None:
                 sums[groups[row], np.uint32(block.features[entry])] += block.values[entry]
 
 
-def exclude_local_lineages(
-    lineages: DatasetLineages, local: tuple[str, ...], options: PrepareOptions
-) -> DatasetLineages:
-    """Remove the `local` lineages, which a few shared cells of other regions could otherwise stand for."""
+def apply_lineage_floor(lineages: DatasetLineages, floor: LineageFloor, options: PrepareOptions) -> DatasetLineages:
+    """Remove the local lineages, which a few shared cells of other regions could otherwise stand for."""
     kept = {
-        field: tuple(name for name in getattr(lineages, field) if name not in local)
+        field: tuple(name for name in getattr(lineages, field) if name not in floor.local)
         for field in ("shared", "possible", "unconfirmed")
     }
     declared = normalize_lineages(options.lineages or ())
-    return replace(lineages, **kept, local=tuple(name for name in local if name in declared))
+    local = tuple(name for name in floor.local if name in declared)
+    return replace(lineages, **kept, local=local, is_mixed=bool(floor.mixed))

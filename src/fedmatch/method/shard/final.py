@@ -102,13 +102,14 @@ def match_all_metacells(summaries: list[Arrays], overlap: Overlap) -> Matching:
         "link_agreement": agreement,
     }
     limit = find_doubtful_support(populations[0], populations[1], agreement)
+    is_mixed = any(summary["is_mixed"].any() for summary in summaries)
     compared = _omit_constant_links(populations) if overlap.is_declared else populations
     supports, is_matched, vectors, doubts = [], [], [], []
     for index, side in enumerate(SIDES):
         summary, own, partner = summaries[index], populations[index], populations[1 - index]
         masks, is_selected = summary["lineages"], summary["direction_peaks"] > 0
         uses_declarations = overlap.is_declared and bool(masks.any())
-        supports.append(estimate_support(compared[index], compared[1 - index], agreement, uses_declarations))
+        supports.append(estimate_support(compared[index], compared[1 - index], agreement, uses_declarations, is_mixed))
         is_matched.append((supports[-1] >= METHOD.min_support) & find_selected_partners(own, partner, agreement))
         vectors.append(_normalize_vectors(directions[index], is_matched[-1].take(summary["populations"])))
         selected = summary["populations"][is_selected]

@@ -197,6 +197,7 @@ class RoundModel:
         shared_populations = populations.select_rows(slice(structure.shared_population_count))
         summary = encode_populations(shared_populations) | {
             "is_region": np.array([self._spec.selects_region(self._side)], np.uint8),
+            "is_mixed": np.array([bool(self._dataset.lineages and self._dataset.lineages.is_mixed)], np.uint8),
             "compactness": encode_values(compactness, UNIT_SCALE, np.int8)[order],
             "lineages": self.masks.offered[order],
             "populations": structure.populations[order].astype(np.int8),
