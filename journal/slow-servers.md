@@ -9,11 +9,14 @@ TCP connections, so each new command that asked it first waited for the whole ti
 |---|---|---|
 | The slowest of nine runs, with three healthy servers | 0.8 | 0.8 |
 | The same if one server takes 1 s for each write | 4.4 | 1.0 |
+| The longest run if a server hangs as they arrive | 3.4 | 1.5 |
 | A status, record, list or submit of a new client, with one hung server | up to 4.2 | under 1 |
 
 **The server measures itself.** After a ledger operation of 0.4 s it tells the sites, which pass that on with the servers that
 they reach. It then counts as having declined every run, so it still drives one that no other server can, and nothing changes if all
 are slow. The flag lasts 10 s, because each change of owner repeats a round.
+
+A hung server reports nothing, so a site probes each holder when it announces a run, and reports one that is silent for 1 s.
 
 **The client asks the next server** once a request is overdue, and keeps the first request open.
 
@@ -26,7 +29,8 @@ are slow. The flag lasts 10 s, because each change of owner repeats a round.
 | Ask all three at once | Three times the exchanges with the sites |
 | Abandon the others once the replies suffice | If a site is absent, every server waits for it, and only the owner's reply has the reason. The time that one server has needed is therefore granted to the others |
 
-**What remains.** A server that hangs in the middle of a run keeps it for the 3 s of the link's timeout. `cluster status` and the
+**What remains.** If no further run arrives, a server that hangs in the middle of one keeps it for the 3 s of the link's timeout,
+and a client that waits at that server learns of the end after up to 3.5 s. `cluster status` and the
 atlas commands ask every server, and still wait 4 s for a hung one.
 
 ## The catch-up was quadratic

@@ -460,7 +460,7 @@ class SiteStatus(Message, frozen=True):
     atlas_digest: str = ""
     """Changes with the site's `AtlasDigests`. Empty if it holds no atlas."""
     slow_servers: tuple[Name, ...] = ()
-    """Those of `servers` that have reported `is_slow`. They count as having declined every run."""
+    """Those of `servers` that have reported `is_slow` or seem to hang. They count as having declined every run."""
     epoch: Annotated[str, msgspec.Meta(max_length=64)] = ""
     """Random, and new whenever the site may have lost a write."""
     worker_counts: tuple[int, int] = (0, 0)

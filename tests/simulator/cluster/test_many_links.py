@@ -41,7 +41,6 @@ def test_pulls_of_a_link_do_not_grow_with_the_number_of_servers_that_start_one_a
         return counts[messages.Pull] / (len(servers) * len(SITES))
 
     few, many = (simulate_consortium(count_pulls, 0, count) for count in (12, 48))
-    print(few, many)
     assert many <= 1.25 * few
 
 

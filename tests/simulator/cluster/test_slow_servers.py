@@ -58,6 +58,22 @@ def test_runs_avoid_a_server_with_slow_writes(slow_servers, server):
     simulate_scenario(compare_bursts)
 
 
+@pytest.mark.parametrize("server", SERVERS)
+def test_runs_avoid_a_server_that_hangs_as_they_arrive(server):
+    async def compare_bursts(scenario):
+        use_short_delays(scenario)
+        consortium, healthy_seconds = scenario.consortium, await time_burst(scenario, "healthy")
+        await asyncio.sleep(1)
+        consortium.processes[server].suspend()
+        with scenario.separate_nodes([server], consortium.list_names("site", "shard")):  # Its heartbeats end.
+            await time_burst(scenario, "hung")  # A client that waits at the hung owner learns of the end later.
+            statuses = await scenario.call_client("list_runs")
+            assert max(status.run_seconds for status in statuses) < healthy_seconds + 1.25
+        consortium.processes[server].resume()
+
+    simulate_scenario(compare_bursts)
+
+
 def test_runs_end_if_every_server_is_slow(slow_servers):
     async def execute_burst(scenario):
         slow_servers.update(SERVERS)

@@ -1,6 +1,7 @@
 """A site's connections to the servers: what it reports on them, and the records and withdrawals that it exchanges."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
@@ -31,6 +32,7 @@ _UNKNOWN_STATUS = messages.ServerStatus(False, messages.NodeVersion(0, 0))
 _RETRY_SECONDS = 1.0
 _RUN_POLL_SECONDS = 2.0
 _STATUS_DELAY_SECONDS = 60.0
+_PROBE_INTERVAL_SECONDS, _SLOW_PROBE_SECONDS = 0.25, 1.0
 
 
 class _Progress(NamedTuple):
@@ -64,10 +66,21 @@ class ServerLink:
     sent_catalog: messages.Catalog | None = None
     sent_status: messages.SiteStatus | None = None
     status_due_time: float | None = None
+    probe_time: float = -math.inf
 
     @property
     def name(self) -> str:
         return self.connection.peer.name
+
+    @property
+    def is_probe_pending(self) -> bool:
+        return self.connection.silence_seconds > time.monotonic() - self.probe_time
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether the server's ledger is slow, or the server has left a probe unanswered and may hang."""
+        is_probe_overdue = time.monotonic() > self.probe_time + _SLOW_PROBE_SECONDS and self.is_probe_pending
+        return self.server_status.is_slow or is_probe_overdue
 
     @property
     def is_ready(self) -> bool:
@@ -170,12 +183,19 @@ class ServerLinks:
         for name, link in self.links.items():
             if name in holders:
                 self._notify_server(link, message)
-                if not self._is_needed(name):
-                    link.connection.probe_peer()
+                if len(holders) > 1:
+                    self._probe_server(link)
                 if link.status_due_time is not None:
                     self._on_change()
         self._needed_servers |= holders
         self._announced_run_ids.add(run_id)
+
+    def _probe_server(self, link: ServerLink) -> None:
+        """A new run must not wait for the timeout of a hung server's link."""
+        if (now := time.monotonic()) > link.probe_time + _PROBE_INTERVAL_SECONDS and not link.is_probe_pending:
+            link.probe_time = now
+            link.connection.probe_peer()
+            asyncio.get_running_loop().call_later(1.05 * _SLOW_PROBE_SECONDS, self._on_change)
 
     def _send_status(self, link: ServerLink, status: messages.SiteStatus) -> None:
         """A server that has no run of this site learns late of changes that concern only other servers."""

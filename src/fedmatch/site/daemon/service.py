@@ -148,7 +148,7 @@ class _Site:
             slow_runs=self._workers.list_slow_runs(deadline_seconds),
             declined_runs={name: runs for name, link in links.items() if (runs := link.server_status.declined_runs)},
             epoch=self._catch_up.state.epoch,
-            slow_servers=tuple(name for name, link in links.items() if link.server_status.is_slow),
+            slow_servers=tuple(name for name, link in links.items() if link.is_slow),
             configured_servers=tuple(server.name for server in config.servers),
             catch_up_reason=self._catch_up.describe_wait(),
             atlas_digest=self._atlases.digest,
