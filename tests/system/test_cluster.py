@@ -136,10 +136,9 @@ def test_too_few_links_are_refused_before_any_array_leaves(cluster, client):
     status = client.wait_for_run(client.submit_run(*SITES, links=get_links()[:4]).run_id)
     assert (status.state, status.rounds) == ("refused", 0)
     assert "at least 5" in status.reason
-    for site in SITES:
-        assert not run_command(
-            "site", "audit", "--directory", get_directory(cluster, site), "--run", status.run_id
-        ).stdout
+    arguments = ("site", "audit", "--run", status.run_id, "--json", "--directory")
+    lines = "".join(run_command(*arguments, get_directory(cluster, site)).stdout for site in SITES).splitlines()
+    assert {(entry["kind"], entry["byte_count"]) for entry in map(json.loads, lines)} == {("denial", 0)}
 
 
 def test_removed_run_leaves_the_list_and_the_sites(cluster, client):
