@@ -1,5 +1,7 @@
 # A faster lead shard
 
+Version 0.5.0 replaced the kernel and the early rounds' solver; see [cheaper solves](assignment-int8.md).
+
 **Problem.** The lead took 1.74 of a run's 5.5 core-seconds. The target was 0.35: 15 ms for the link test, 10 ms for an
 early round and 0.25 s for the final one. **The lead is now two to four times faster, and the target is missed.**
 

@@ -1,5 +1,7 @@
 # One solve per shard, or scans on several shards
 
+Version 0.5.0 deleted the scan shards; see [cheaper solves](assignment-int8.md).
+
 **Problem.** The final solve is the longest sequential part of a run. Idle shards can take its scans, but each needs a
 copy of the problem, and in a burst there are no idle cores. Conditions are in `speed-roofline.md`.
 

@@ -29,11 +29,16 @@ def test_sampled_rounds_match_common_and_rare_types(site_only_case, site_only_ru
     assert scores.rare_recall > 0.6
 
 
-def test_site_only_cells_stay_unmatched(site_only_case, site_only_run):
-    is_unmatched = get_matching(site_only_run, *site_only_case)[1] < 0
-    is_shared = np.isin(*site_only_case.labels)
-    assert is_unmatched[~is_shared].mean() > 0.7
-    assert is_unmatched[is_shared].mean() < 0.05
+def test_site_only_cells_stay_unmatched(site_only_case, spec):
+    """Populations are judged as a whole, so one run leaves 64%, 77% or 87% unmatched."""
+    is_shared, shares = np.isin(*site_only_case.labels), []
+    for seed in range(8):
+        parameters = msgspec.structs.replace(spec.parameters, seed=seed)
+        run = run_in_process(*site_only_case.datasets, msgspec.structs.replace(spec, parameters=parameters))
+        is_unmatched = get_matching(run, *site_only_case)[1] < 0
+        shares.append(is_unmatched[~is_shared].mean())
+        assert is_unmatched[is_shared].mean() < 0.05
+    assert np.mean(shares) > 0.75
 
 
 def test_confident_cells_have_fewer_errors(site_only_case, site_only_run):
