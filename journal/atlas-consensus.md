@@ -3,7 +3,8 @@
 ## Problem
 
 A cell gets one label from each partner, and they often differ. The figures are from `make accuracy ARGS=atlas`: 45 sites
-without a donor floor, with one seed. The options were compared on these same data.
+without a donor floor, with one seed. The options were compared on these same data, before runs that rest on traces of a lineage
+were refused; [the manual](../docs/atlas.md#accuracy) has today's figures.
 
 ## The vote
 

@@ -6,7 +6,7 @@ With three protein and three RNA sites, nine runs give each cell three labels, w
 Each run has its own axes, and a researcher without data sees no result. An atlas has to proceed without its client, give
 the same bytes after any crash, and leave the cost of a run unchanged. The servers have no consensus protocol.
 
-[The manual](../docs/atlas.md) says what exists. The last section here is a plan.
+[The manual](../docs/atlas.md) says what exists.
 
 ## The record
 
@@ -65,23 +65,35 @@ pause. An older server does not know the endpoint and counts as absent.
 
 [The alignment](atlas-embedding.md) takes one exchange. A site whose runs have succeeded asks one of the atlas's servers for
 it. That server collects every dataset's summary and calls a shard, and keeps both only in memory. Each site stores its
-result with the digest of all summaries. A repetition with another digest is refused, and a status with two digests is a failure,
+result with the digest of all sites' results. A repetition with another digest is refused, and a status with two digests is a failure,
 so two sites never silently have different axes.
 
 The map is pulled: the client signs a fresh X25519 key, a server relays the request, and each site encrypts to that key.
 Servers store nothing. Its groups belong to the dataset and not to the version, so two versions cannot be subtracted.
 
+## What the fault checks found
+
+The first tests killed chosen nodes at held messages. Random faults and a review of the quorum then showed three gaps.
+
+| Gap | Options | Choice |
+|---|---|---|
+| A server with an old disk, and one that had missed a write, were a majority that hid a confirmed cancellation | Require servers that have heard from every site: one absent site and a restart would then block even `update --drop`. The two levels of runs: parts are pushed, so a pull does not show that a site has them | Two such servers, or all three. It covers any one loss, but less than the rule for runs |
+| A site that lost both disks after an update paused the atlas for good. Its summary had its positions in the superseded version, which nobody recomputes | Align superseded versions again: their datasets may be withdrawn. Put the positions into the header: the researcher may not have them | Every site stores the rotation, and a repetition takes it from any of them |
+| A server that had regained only some parts aligned without the other runs | | It waits for all parts |
+
 ## Scale
 
-An atlas of 100 sites of 5,000 cells was stopped at 1,300 of its 2,500 runs, without a failure, after 12 minutes on 11 shared
-cores. Its alignment has therefore not run at that size. It showed two costs:
+A first atlas of 100 sites of 5,000 cells was stopped at 1,300 of its 2,500 runs, after 12 minutes on 11 shared cores. The guess was a
+quadratic cost. But the runs alone, at 2 core-s each, take 8 minutes there. These costs were real:
 
-- The sites pushed 5,000 new records at once, and the server missed its heartbeats for about 4 s. They are now pulled.
-- Release workers took 40% of the CPU time. One takes a second to import its modules, so it now waits 10 s for a further job.
-  That run already had this change, but a site's transfers were mostly further apart.
+| Cost | Change |
+|---|---|
+| The sites pushed 5,000 new records at once, and the server missed its heartbeats for about 4 s | They are pulled |
+| A site started up to five release workers, whose imports were half of a small atlas's CPU time | One worker takes the labels, the summary and the map. In an atlas of 225 runs the workers took 0.56 core-s a run, and now 0.34 in one of 144 |
+| A site read each run's record every 0.1 to 5 s for as long as it queued | It waits for a change of the record |
+| A status merged each site's report into a copy of all runs: 250,000 merges at 100 sites | One pass. The client also waits 2 ms for each run between statuses |
+| Each partner's agreement counted all other partners' votes again | One table of all votes |
+| At full size, the labels ended 3.2 s after the last run, because a site labelled its meta-cells at its first transfer | It does so when the atlas arrives |
 
-## Plan: what remains
-
-| Part | Files | Release and policy key |
-|---|---|---|
-| Tables of labels and agreement by meta-cell. The report has them only by population | A further request beside `PopulationRequest`, in `site/daemon/atlas_releases.py` | To the researcher: `atlas_tables`. They show a partner's labels, so the partner's policy has to consent too, in its label transfer |
+The alignment takes 8 ms for each run, at 49 as at 400 runs. A scheduling pass still visits every unfinished run, but is limited to about a
+tenth of the server's time.
