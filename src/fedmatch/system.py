@@ -4,12 +4,15 @@ import ctypes
 import itertools
 import os
 import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
 PARENT_PID_VARIABLE = "FEDMATCH_PARENT_PID"
 """A node that has this environment variable stops once the process with that id is no longer its parent."""
+LAZY_IMPORT_LOCK = threading.RLock()
+"""Hold it to import the readers in a thread. Two that enter one package by different modules can break it for good."""
 _MAX_DEFAULT_THREADS = 8
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8

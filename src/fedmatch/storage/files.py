@@ -4,6 +4,7 @@ import errno
 import fcntl
 import os
 import shutil
+import threading
 import time
 import uuid
 from collections.abc import Iterable, Iterator
@@ -20,6 +21,8 @@ _LOCK_TIMEOUT_SECONDS = 10.0
 _READ_BYTES = 64 << 10
 _NODE_USER_IDS: set[int] = set()
 """The owners of the node directories that this process has opened as root."""
+_DIRECTORY_LOCK = threading.Lock()
+"""Without it, a thread could use a directory that another has created but not flushed."""
 _OWNER_PATHS: dict[Path, Path] = {}
 """Those node directories, by their data and mirror directories, whose parents may belong to root."""
 
@@ -115,15 +118,17 @@ def write_at_offset(path: Path, data: bytes, offset: int) -> None:
     """Write `data` durably, and create `path` if necessary. Other threads may be writing other ranges.
 
     Each call opens the path, so it neither writes to a deleted file nor misses an error that another flush has seen.
+    The write at offset 0 always flushes the directory: a thread that has created the file may not have done so yet.
     """
-    try:
-        with open_descriptor(path, os.O_WRONLY) as descriptor:
+    if offset:
+        with suppress(FileNotFoundError), open_descriptor(path, os.O_WRONLY) as descriptor:
             _write_and_flush(descriptor, [(offset, data)])
-    except FileNotFoundError:
+            return
+    with _DIRECTORY_LOCK:
         create_directory(path.parent)
-        with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor:
-            _write_and_flush(descriptor, [(offset, data)])
-        sync_path(path.parent)
+    with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor:
+        _write_and_flush(descriptor, [(offset, data)])
+    sync_path(path.parent)
 
 
 def overwrite_ranges(path: Path, ranges: Iterable[tuple[int, int]]) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import os
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -71,6 +72,16 @@ def test_group_is_written_during_a_slow_flush_but_completes_after_it(files, monk
     monkeypatch.setattr(log_module, "write_at_offset", write_second_group_first)
     assert [isinstance(result, OSError) for result in asyncio.run(commit_two_groups())] == [is_failing] * 2
     assert committed == files.read_entries(*files.list_names()) == ([] if is_failing else LINES)
+
+
+def test_first_write_flushes_the_directory_of_a_file_that_a_later_one_has_created(tmp_path, monkeypatch):
+    (path := tmp_path / "segment.wal").touch()
+    flushed_paths = []
+    monkeypatch.setattr(
+        os, "fsync", lambda descriptor: flushed_paths.append(Path(f"/proc/self/fd/{descriptor}").readlink())
+    )
+    log_module.write_at_offset(path, b"first group", 0)
+    assert tmp_path in flushed_paths
 
 
 def test_log_continues_in_both_directories_after_one_was_deleted(files):

@@ -11,6 +11,7 @@ from fedmatch.site.governance.erasure import create_withdrawal_test
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.cells import create_cell_store, list_referenced_names
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.system import LAZY_IMPORT_LOCK
 
 _LOGGER = logging.getLogger(__name__)
 _POLL_SECONDS = 1.0
@@ -101,7 +102,8 @@ class CellMonitor:
             if self._lost_names.isdisjoint(names):
                 continue
             if (fingerprint := version.read_source_state().fingerprint) not in self._failed_sources:
-                from fedmatch.site.commands.imports import restore_cells  # The readers take a second to import.
+                with LAZY_IMPORT_LOCK:
+                    from fedmatch.site.commands.imports import restore_cells  # The readers take a second to import.
 
                 _LOGGER.warning("importing lost cells of dataset %s again from their source", version.info.name)
                 try:

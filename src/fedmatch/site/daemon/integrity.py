@@ -18,6 +18,7 @@ from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.dataset_loss import record_preparation_failure
 from fedmatch.site.storage.datasets import get_dataset_directories, open_copies, repair_dataset
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.system import LAZY_IMPORT_LOCK
 
 _LOGGER = logging.getLogger(__name__)
 _POLL_SECONDS = 1.0
@@ -143,7 +144,8 @@ class IntegrityMonitor:
 
     def _restore_dataset(self, digest: str) -> None:
         """Try the cells of each name that has `digest`. The catalog is read again: it may have been removed."""
-        from fedmatch.site.commands.prepare import restore_dataset  # The preparation takes a second to import.
+        with LAZY_IMPORT_LOCK:
+            from fedmatch.site.commands.prepare import restore_dataset  # The preparation takes a second to import.
 
         registrations = [item for item in list_all_registrations(self._layout) if item.info.digest == digest]
         for registration in registrations:

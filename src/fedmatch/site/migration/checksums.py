@@ -26,6 +26,7 @@ from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.segments import LOG_SUFFIX, create_audit_store
 from fedmatch.storage.files import lock_file, write_file
+from fedmatch.system import LAZY_IMPORT_LOCK
 
 
 def add_new_copies(layout: SiteLayout) -> None:
@@ -70,8 +71,9 @@ def _is_manifest_of(dataset: PreparedDataset, registration: Registration) -> boo
 
 
 def _reproduces_source_hash(layout: SiteLayout, registration: Registration, dataset: PreparedDataset) -> bool:
-    from fedmatch.datasets.preparation.workers import Workers  # The readers take a second to import.
-    from fedmatch.site.migration.sources import open_verified_source
+    with LAZY_IMPORT_LOCK:
+        from fedmatch.datasets.preparation.workers import Workers  # The readers take a second to import.
+        from fedmatch.site.migration.sources import open_verified_source
 
     if dataset.interpretation is None or not isinstance(registration.source, str):
         return dataset.interpretation is not None

@@ -13,6 +13,7 @@ from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.catalog import Registration, list_registrations, omit_samples, write_registration
 from fedmatch.site.storage.datasets import list_stored_directories, lock_datasets, open_dataset
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.system import LAZY_IMPORT_LOCK
 
 
 def _list_datasets_with_samples(layout: SiteLayout) -> Iterator[VerifiedDataset]:
@@ -36,7 +37,8 @@ def _erase_rows(layout: SiteLayout, version: Registration) -> Registration:
     version = replace(version, predecessors=tuple(_erase_rows(layout, item) for item in version.predecessors))
     if not (any(sample.annotations for sample in options.samples) and list_withdrawals(layout, digest)):
         return version
-    import pyarrow.compute as pc  # A serving site does not need it otherwise.
+    with LAZY_IMPORT_LOCK:
+        import pyarrow.compute as pc  # A serving site does not need it otherwise.
 
     kept_columns = {version.options.donor_column, *(exclusion.column for exclusion in options.exclusions)}
 

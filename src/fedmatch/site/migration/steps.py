@@ -23,7 +23,7 @@ from fedmatch.site.storage.catalog import Registration, find_version, list_all_r
 from fedmatch.site.storage.datasets import list_stored_directories, lock_withdrawals
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.storage.files import create_directory, lock_file, write_file
-from fedmatch.system import count_cores
+from fedmatch.system import LAZY_IMPORT_LOCK, count_cores
 
 _LOGGER = logging.getLogger(__name__)
 
@@ -51,7 +51,8 @@ def _import_version(layout: SiteLayout, version: Registration, thread_count: int
     """A source that is absent or has other cells is tried again once its files change."""
     if (failure_path := _get_failure_path(layout, version)) and failure_path.exists():
         return
-    from fedmatch.site.migration.cells import import_version
+    with LAZY_IMPORT_LOCK:
+        from fedmatch.site.migration.cells import import_version
 
     try:
         import_version(layout, version, thread_count)
@@ -91,8 +92,9 @@ def _migrate_persons(
         due_digests = {search.digest for search in list_due_searches(layout).values()}
         compared_keys |= {(item.info.name, item.info.digest) for item in versions if item.info.digest in due_digests}
         if compared_keys or any(may_gain_donors(registry, version) for version in versions):
-            from fedmatch.datasets.preparation.workers import Workers
-            from fedmatch.site.migration.persons import attribute_versions, suspect_unattributed_versions
+            with LAZY_IMPORT_LOCK:
+                from fedmatch.datasets.preparation.workers import Workers
+                from fedmatch.site.migration.persons import attribute_versions, suspect_unattributed_versions
 
             is_changed = attribute_versions(layout, compared_keys, named_values, Workers(thread_count))
             suspect_unattributed_versions(layout)

@@ -11,6 +11,7 @@ from fedmatch.site.migration.blocks import describe_block
 from fedmatch.site.storage.catalog import Registration, list_registrations
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.system import LAZY_IMPORT_LOCK
 
 _LOGGER = logging.getLogger(__name__)
 
@@ -26,7 +27,8 @@ def _needs_successor(layout: SiteLayout, registration: Registration) -> bool:
 def replace_weak_floors(layout: SiteLayout, thread_count: int) -> None:
     """A restored site has to catch up first, so it does this at its next start. A failure is only logged."""
     for name in [item.info.name for item in list_registrations(layout) if _needs_successor(layout, item)]:
-        from fedmatch.site.commands.prepare import prepare_successor  # The readers take a second to import.
+        with LAZY_IMPORT_LOCK:
+            from fedmatch.site.commands.prepare import prepare_successor  # The readers take a second to import.
 
         try:
             check_site_is_current(layout)
