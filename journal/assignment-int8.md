@@ -48,6 +48,7 @@ Accuracy against the commit before, with equal seeds, in thousandths with standa
 | Thresholds through the ring; one kernel that normalises | 20 to 8 |
 | Link test: float products by two rows and eight terms | 11 to 5 microseconds each (AVX2: 8); about 12 |
 | Link test: all shuffles described at once | About 10. The statistics are equal to four decimals |
+| Link test: fixed point without a conversion to int64, and integer maxima | With AVX2, 14; the ratio above is from before it |
 | Early vectors joined by a kernel, and other copies | About 15 |
 | Calibrating the estimated scans on 3% of the rows | No gain on average. Three of the four large public inputs no longer need a repair: 1.3 to 0.8 s |
 | Joint bids of large classes in the first pass | 1,500 copies take 3,000 scanned entries instead of 24,000 |

@@ -46,13 +46,13 @@ def _encode_copies(vectors: Array, rows: Array, random_bytes: Array, step: np.fl
     dimension = vectors.shape[1]
     copies, values = np.zeros((len(rows), dimension), np.int8), np.empty(dimension, np.float32)
     for index in range(len(rows)):
-        vector, noise, square = vectors[rows[index]], random_bytes[index * dimension :], 0
+        vector, noise, square = vectors[rows[index]], random_bytes[index * dimension :], np.int32(0)
         for axis in range(dimension):
             values[axis] = (vector[axis] + (np.float32(noise[axis]) + np.float32(0.5)) * step) * np.float32(_NORM)
-            square += int(values[axis] * values[axis]) + 1  # LLVM vectorises only an integer sum.
+            square = np.int32(square + np.int32(values[axis] * values[axis]) + 1)  # LLVM vectorises only integer sums.
         factor = np.float32(_NORM / np.sqrt(square))
         for axis in range(dimension):
-            copies[index, axis] = np.rint(values[axis] * factor)
+            copies[index, axis] = np.int32(np.rint(values[axis] * factor))
     return copies
 
 

@@ -33,7 +33,8 @@ _CENTERING, _NORM_FLOOR = 0.3, 0.1
 _VARIANCE_FLOOR = 1e-3
 _AGREEMENT_OFFSET = 0.1
 _MAX_CORRELATION = 0.99
-_FIXED_POINT_SCALE = 2.0**44
+_FIXED_POINT_SCALE, _FIXED_POINT_OFFSET = 2.0**44, 384.0
+"""After adding the offset, the bits of a float64 under 128 in magnitude are an integer at that scale."""
 
 
 class LinkTest(NamedTuple):
@@ -85,11 +86,11 @@ def _multiply(left: Array, right: Array) -> Array:
 
 @compile_inlined
 def _dot(left: Array, right: Array) -> float:
-    """Add the products in fixed point, which LLVM may vectorise without changing the sum."""
-    total = 0
+    """Add the products in fixed point, which LLVM may vectorise without changing the sum. AVX2 has no conversion."""
+    total, zero = np.int64(0), np.float64(_FIXED_POINT_OFFSET).view(np.int64)
     for index in range(len(left)):
-        total += int(left[index] * right[index] * np.float32(_FIXED_POINT_SCALE))
-    return total / _FIXED_POINT_SCALE
+        total += np.float64(left[index] * right[index] + _FIXED_POINT_OFFSET).view(np.int64) - zero
+    return float(total) / _FIXED_POINT_SCALE
 
 
 @compile_inlined
@@ -100,14 +101,17 @@ def _order_bits(bits: Any) -> Any:
 
 @compile_kernel
 def _find_maxima(matrix: Array) -> tuple[Array, Array]:
-    rows, columns = np.empty(len(matrix), np.float32), np.full(matrix.shape[1], -1, np.float32)
+    bits, lowest = matrix.view(np.int32), np.int32(-(1 << 31))
+    rows, columns = np.empty(len(matrix), np.int32), np.full(matrix.shape[1], lowest)
     for row in range(len(rows)):
-        key = np.int32(-(1 << 31))
+        values, largest = bits[row], lowest
         for column in range(len(columns)):
-            key = max(key, _order_bits(np.float32(matrix[row, column]).view(np.int32)))
-            columns[column] = max(columns[column], matrix[row, column])
-        rows[row] = np.int32(_order_bits(key)).view(np.float32)
-    return rows, columns
+            key = _order_bits(values[column])
+            largest, columns[column] = max(largest, key), max(columns[column], key)
+        rows[row] = _order_bits(largest)
+    for column in range(len(columns)):
+        columns[column] = _order_bits(columns[column])
+    return rows.view(np.float32), columns.view(np.float32)
 
 
 @compile_kernel
