@@ -17,7 +17,8 @@ COMPILE_LIST = """
 import sys, msgspec
 from fedmatch.numerics.kernel_list import ModuleKernels, compile_kernels
 for kernels in msgspec.json.decode(sys.argv[1], type=list[ModuleKernels]):
-    outdated = [("absent", "[]"), (kernels.signatures[0][0], '["int64"]')]
+    name, text = kernels.signatures[0]
+    outdated = [("absent", "[]"), (name, '["int64"]'), (name, text.replace(',["float32",1,"C",false]]}', "]}"))]
     compile_kernels(ModuleKernels(kernels.module, outdated + kernels.signatures))
 """
 

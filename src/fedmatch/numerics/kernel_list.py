@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-import numba
 from numba import types
 
 from fedmatch.numerics.kernel_cache import read_cached_signature
@@ -64,5 +63,5 @@ def list_cached_kernels(cache_directory: Path) -> list[ModuleKernels]:
 def compile_kernels(kernels: ModuleKernels) -> None:
     """Compile into the cache. An outdated entry is skipped, and its kernel then compiles at its first call."""
     for name, text in kernels.signatures:
-        with suppress(ImportError, AttributeError, TypeError, numba.NumbaError):
+        with suppress(Exception):  # For arguments of outdated types, numba raises errors of any class.
             _find_attribute(kernels.module, name).compile(tuple(map(_create_type, msgspec.json.decode(text))))
