@@ -98,6 +98,7 @@ def prepare_dataset(
                 is_uncorrected=options.is_uncorrected or expected_digest is not None,
             )
             with tempfile.TemporaryDirectory(dir=directory) as name:
+                inherit_owner(Path(name))
                 preparation = _Preparation(
                     source,
                     resolved,
@@ -231,7 +232,7 @@ class _Preparation(NamedTuple):
 
     def write_dataset(self, rules: Rules) -> tuple[Description, bytes]:
         """Write every array of the dataset; return its description and its secret."""
-        (directory := self.checkpoint_directory / rules.name).mkdir(parents=True, exist_ok=True)
+        create_directory(directory := self.checkpoint_directory / rules.name)
         checksums = self._write_names() | self._write_coordinates()
         (fit, columns), order = self._sort_cells(rules, Checkpoints(directory))
         offsets = np.delete(compute_offsets(order.sizes), -2)  # The last meta-cell takes the empty cells.
