@@ -1,0 +1,21 @@
+# The first `match` after installing
+
+**Problem.** It took 73 s. A hook on numba's compile event showed why: the command compiled 54
+kernels of the preparation (27 core-s), while the shard and both sites each compiled the same 110 kernels of the method (45 core-s each).
+That is 175 core-s for 66 core-s of distinct work. No kernel dominates: the largest takes 5 s.
+
+| Option | Result |
+|---|---|
+| A lock for each kernel in the cache | Removes the repeated work, but not the 45 s: the processes need the same kernels in the same order |
+| One small workload for each core | The steps of a run need each other's output, so they cannot start side by side |
+| Interpret the kernels on tiny data to learn their types | The eigensolver alone takes longer than compiling it. Not built |
+| Ship machine code | It depends on the CPU and on numba's version, and needs a build for each |
+| **A list of kernels with their argument types** | Needs no data, so any number of processes can share it |
+
+**Choice.** `make kernels` runs a `match` on an empty cache and writes `deploy/kernels.json` from the cache's files. Before it starts a
+node, `match` compiles that list in up to 8 processes, which claim one module at a time, largest first. A stamp file in the cache makes
+later calls skip this. An outdated entry is skipped, and a missing kernel compiles at its first call, so a stale list costs only time.
+
+**Result.** On four cores of a machine with a load of 57, the first call took 37 and 39 s and 107 core-s, of which the compilation took 21 s;
+a later call took 15 s there. With an outdated list, on four cores that three other jobs shared, it took 39 to 44 s. The target of 25 s has
+not been measured on idle cores. The list was outdated within half an hour, when a tuple gained a field, and numba then raised `IndexError`.
