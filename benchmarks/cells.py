@@ -256,6 +256,8 @@ def main() -> bool:
     parser.add_argument("--keep-donors", action="store_true", help="skip the withdrawal")
     parser.add_argument("--match", action="store_true", help="measure only `match`, from files and from objects")
     arguments, table = parser.parse_args(), Table()
+    # As the command does. The limit would otherwise count memory that these libraries reserve and never use.
+    os.environ.update(ARROW_DEFAULT_MEMORY_POOL="system", OPENBLAS_NUM_THREADS="1")
     print(f"| {arguments.cells:,} {arguments.side} cells | Core-s | Wall s | GiB |\n|---|---|---|---|")
     (measure_match if arguments.match else measure_site)(table, arguments)
     print(json.dumps({name: row.get("core_s") for name, row in table.rows.items()}))

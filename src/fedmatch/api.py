@@ -29,6 +29,7 @@ from fedmatch.site.atlas_export import open_atlas
 from fedmatch.site.export import WARNING_KEYS, open_fields
 from fedmatch.site.storage.layout import load_readable_layout
 from fedmatch.site.storage.results import expand_site_run_id
+from fedmatch.storage.limits import explain_memory_error
 from fedmatch.storage.temporary import create_temporary_directory
 
 if TYPE_CHECKING:
@@ -152,6 +153,8 @@ def match(
         If an argument is invalid, or an object cannot be matched.
     RunError
         If the quality check fails.
+    UnavailableError
+        If the memory or the disk of ``TMPDIR`` is too small.
 
     Examples
     --------
@@ -205,7 +208,7 @@ def match(
             source=rna_source,
         ),
     }
-    with create_temporary_directory() as scratch_directory:
+    with explain_memory_error(), create_temporary_directory() as scratch_directory:
         paths = {side: scratch_directory / f"{side}.h5ad" for side in SIDES}
         for side in SIDES:
             write_input(objects[side], paths[side], options[side].source.layer)
@@ -293,7 +296,7 @@ def annotate(
     selection = create_selection(genes, markers, gene_sets)
     if any(selection) and run_id is None:
         raise InputError("genes, gene_sets and markers need a site's directory and run_id")
-    with _open_result(Path(result_path), run_id, atlas, dataset, offline, selection) as source:
+    with explain_memory_error(), _open_result(Path(result_path), run_id, atlas, dataset, offline, selection) as source:
         table, keys = select_table(data, source), choose_keys(source, key_added)
         for key in keys.values():
             check_target(table, key=key)

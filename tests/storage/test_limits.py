@@ -3,9 +3,12 @@ import shutil
 import sys
 from types import SimpleNamespace
 
+import anndata
 import pytest
 
+from fedmatch import api
 from fedmatch.cli import main
+from fedmatch.datasets.sources import anndata_objects
 from fedmatch.errors import UnavailableError
 from fedmatch.site.daemon import release_worker
 from fedmatch.storage import limits
@@ -47,3 +50,14 @@ def test_release_job_without_memory_is_unavailable_and_logs_the_limit(tmp_path, 
     output = release_worker.compute_output(tmp_path, SimpleNamespace(dataset_name="blood", dataset_digest=""))
     assert output.result.kind == "unavailable"
     assert "ran out of memory; this process may use" in capsys.readouterr().err
+
+
+def test_python_functions_report_a_lack_of_memory_with_the_limit(tmp_path, monkeypatch):
+    def allocate_memory(*arguments):
+        bytearray(sys.maxsize // 2)
+
+    monkeypatch.setattr(anndata_objects, "write_input", allocate_memory)
+    monkeypatch.setattr(api, "open_export", allocate_memory)
+    for function, second in ((api.match, anndata.AnnData()), (api.annotate, tmp_path)):
+        with pytest.raises(UnavailableError, match="this process may use"):
+            function(anndata.AnnData(), second)

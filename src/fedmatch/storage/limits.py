@@ -4,8 +4,8 @@ import math
 import resource
 import shutil
 from collections import Counter
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psutil
@@ -41,6 +41,15 @@ def check_memory(byte_count: int, subject: str) -> None:
 def describe_memory_error(error: MemoryError) -> str:
     cause = f" ({error})" if str(error) else ""
     return f"the command ran out of memory{cause}; this process may use {format_size(read_memory_limit())}"
+
+
+@contextmanager
+def explain_memory_error() -> Iterator[None]:
+    """Raise `UnavailableError` with the limit in place of a `MemoryError`."""
+    try:
+        yield
+    except MemoryError as error:
+        raise UnavailableError(describe_memory_error(error)) from error
 
 
 def check_disk_space(byte_counts: Mapping[Path, int], subject: str) -> None:
