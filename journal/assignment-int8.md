@@ -1,7 +1,7 @@
 # Cheaper solves: int8 products, batches, and one shard for each solve
 
 **Problem.** The shards took 1.2 of a run's 2.3 core-seconds, 10 to 20 times their arithmetic bound. The target was 0.45,
-or 0.375 of that. **The same solves now take 0.40 of the time, so the target is narrowly missed.** Two further changes
+or 0.375 of that. **The same solves now take 0.41 of the time, or 0.49 core-seconds, so the target is missed.** Two further changes
 act only in a burst, and are not in that figure.
 
 **Conditions.** One thread of a shared Zen 4 machine with hyperthreads, at a load of 40 to 120, where times vary by 10%.
@@ -15,22 +15,23 @@ CPU milliseconds. Two processes solved the runs of six pairs alternately, three 
 
 | | Link test | Eight early rounds | Final round | All |
 |---|---|---|---|---|
-| Before | 58 | 286 | 708 | 1,047 |
-| After | 38 | 96 | 292 | 428 |
-| Ratio; its range over the pairs | 0.66 | 0.34 | 0.41 | **0.41**; 0.37 to 0.43 |
-| The same, compiled for AVX2 | 0.81 | 0.30 | 0.43 | **0.41** |
+| Before | 56 | 259 | 620 | 947 |
+| After | 34 | 83 | 273 | 393 |
+| Ratio; its range over the pairs | 0.60 | 0.32 | 0.44 | **0.41**; 0.39 to 0.45 |
+| The same, compiled for AVX2 | 0.61 | 0.29 | 0.44 | **0.41**; 0.39 to 0.45 |
 
-An earlier comparison, before the calibration below, gave 0.40. A run on real data of 631 meta-cells fell from 431 to 142.
+Three comparisons on the way gave 0.45, 0.40 and 0.41. A run on real data of 631 meta-cells fell from 431 to 142.
 A solve of 500,000 rows fell from 32 to 10 s.
 
-Accuracy against the commit before, with equal seeds, in thousandths with standard errors:
+Accuracy against the commit before, with equal seeds and prepared datasets, in thousandths with standard errors. The sites'
+faster rounds and results are included:
 
 | Inputs | Runs | Protein to RNA | RNA to protein |
 |---|---|---|---|
-| Three pairs of the burst's cohorts | 96 | +0.4 ± 0.3 | -0.3 ± 0.7 |
-| Real datasets, declared | 400 | +0.6 ± 0.5 | 0.0 ± 0.5 |
-| Two full-size `weak` pairs | 96 | +0.1 ± 1.6 | +1.7 ± 2.2 |
-| Full-size `tumour` and `balanced` | 64 | +0.8 ± 1.1 | -1.2 ± 2.6 |
+| Three pairs of the burst's cohorts | 96 | +0.3 ± 0.3 | 0.0 ± 0.7 |
+| Real datasets, declared | 400 | +0.6 ± 0.5 | +0.2 ± 0.5 |
+| Two full-size `weak` pairs | 96 | +0.1 ± 1.7 | +1.4 ± 2.3 |
+| Full-size `tumour` and `balanced`, before the last settings | 64 | +0.8 ± 1.1 | -1.2 ± 2.6 |
 
 `tumour` alone lost about 2 / 0 to 4 in every variant, which is within its errors.
 
@@ -48,7 +49,7 @@ Accuracy against the commit before, with equal seeds, in thousandths with standa
 | Thresholds through the ring; one kernel that normalises | 20 to 8 |
 | Link test: float products by two rows and eight terms | 11 to 5 microseconds each (AVX2: 8); about 12 |
 | Link test: all shuffles described at once | About 10. The statistics are equal to four decimals |
-| Link test: fixed point without a conversion to int64, and integer maxima | With AVX2, 14; the ratio above is from before it |
+| Link test: fixed point without a conversion to int64, and integer maxima | With AVX2, 14 |
 | Early vectors joined by a kernel, and other copies | About 15 |
 | Calibrating the estimated scans on 3% of the rows | No gain on average. Three of the four large public inputs no longer need a repair: 1.3 to 0.8 s |
 | Joint bids of large classes in the first pass | 1,500 copies take 3,000 scanned entries instead of 24,000 |
@@ -102,6 +103,7 @@ the certificate made it worse. Of 25 final problems, none now needs a repair, an
 | Centring with one sweep, or without the other side's lists | 6 and 2 ms less, for 7 more of the gap |
 | Passes until the completed matching is good enough, before the certificate | 3 repairs instead of 1 in 36 solves |
 | Ranking 32 bidders in vector lanes, without loading ahead | No gain |
+| Overlapping the cache misses of the blocks' bounds and of the bids' targets too | No gain |
 | Kernels for the pairs' correlations | 3 ms, for 35 lines |
 
 **Not tried:** several iterations at the lead for each round trip, and smaller summaries. A run still has nine rounds.
@@ -119,13 +121,13 @@ A final solve scores about 2,100 targets for each row in two estimated scans and
 for seeds, bounds and the coarse level: 1e10 products. That is 0.05 s at the peak of a whole core, and 0.12 s at the rate of
 one busy hyperthread. The early rounds have 1.8e9 products, or 0.009 and 0.02 s.
 
-| Final round, ms | Products | Selecting and loading targets | Bids | Indexes | Centring | Python and numpy |
+| Final round under more load, ms | Products | Selecting and loading targets | Bids | Indexes | Centring | Python and numpy |
 |---|---|---|---|---|---|---|
 | | 124 | 65 | 25 | 16 | 14 | 48 |
 
 The products bind. The certificate scores nearly every pair within a cluster, because a block's radius in 16 dimensions is
 close to its cluster's. A bound for each pair would leave a quarter of them, and batches of 32 rows by radius three
-quarters, but neither fills the lanes. In the early rounds, 60 of 96 ms are many small steps outside the solver.
+quarters, but neither fills the lanes. In the early rounds, about 50 of 83 ms are many small steps outside the solver.
 
 Of 300 random problems with up to 20,000 rows, mostly degenerate ones, about 20% need a repair and 1% the exact passes.
 They take 6 to 8 s together, against 15 s for the old solver's. The slowest with nearly these settings took 9 s: a forced full matching on a circle.
