@@ -53,8 +53,8 @@ or permitted two lineages, while real rare ones had 4.5 to 6.7.
 | `traces`, undeclared | 23, 95 | 3, 9 | 0, 0 |
 | Declared without the traces | 7, 181 | 3, 180 | 0, 174 |
 | Declared with them | 21, 110 | 15, 75 | 0, 16 |
-| `overlap` | 0, 77 | 1, 73 | 1, 74 |
-| `undeclared` | 0, 34 | 1, 26 | 1, 28 |
+| `overlap` | 0, 77 | 1, 73 | 0, 73 |
+| `undeclared` | 0, 34 | 1, 26 | 0, 27 |
 
 The limits were chosen on these runs.
 
@@ -88,8 +88,16 @@ so the ratio is 11.5 to 13.3 and the run can pass. Real lineages that 0.4.0 matc
 unmodified spleen 24% with the same similarity, so no lower limit separates them.
 
 A dataset that declares `none`, or has no feature of any lineage, is exempt: no declaration could make the check run, and `codex_pancreas` with its 15
-genes would fail. Such a run keeps its warning, and can be wrong. With 20 times fewer exocrine protein cells, that pair gives 42% a wrong lineage; 0.4.0
-refused it only because it misread the subset's value scale.
+genes would fail. Such a run keeps its warning. With 20 times fewer exocrine protein cells, that pair gave 42% a wrong lineage; 0.4.0
+refused it only because it misread the subset's value scale. The links are then the only check, so their structure must reach 5 instead of 3.6.
+
+| Eight draws of 95% of the cells, with exocrine cells at | Structure | Wrong lineage in the runs that succeeded |
+|---|---|---|
+| Their full rate | 5.4 to 6.5 | 2% to 6% |
+| 0.3 | 4.4 to 7.2 | 13% and 21%, which still pass |
+| 0.1 or 0.05 | 3.2 to 4.5 | 25%, 26% and 41% |
+
+The doubtful share does not separate them (0.19 in a right run, 0.12 in a wrong one). The second generator, which has no lineage genes, has 8.5 or more.
 
 ## Unknown meta-cells
 

@@ -143,3 +143,16 @@ def test_the_previous_release_reads_the_lineages_of_a_report(small_run, tmp_path
     ).stdout
     assert "omitted=()" in output
     assert "local=" not in output
+
+
+@pytest.mark.parametrize(("exocrine_rate", "has_failed"), [(1, False), (0.05, True)])
+def test_a_run_outside_the_lineage_tables_needs_links_with_a_clear_structure(tissues, exocrine_rate, has_failed):
+    def reduce_exocrine_cells(cells):
+        rates = np.where(has_prefix(cells, ("Ductal", "Exocrine")), exocrine_rate, 1)
+        return cells[np.random.default_rng(0).random(len(cells)) < rates]
+
+    protein = tissues.prepare_tissue("codex_pancreas", "protein", (), reduce_exocrine_cells)
+    rna = tissues.prepare_tissue("codex_pancreas", "rna", ())
+    report = match_tissues(protein, rna, tissues.read_links("codex_pancreas")).reports[-1]
+    assert ("at least 5 passes" in str(report.failure)) == has_failed
+    assert (report.warning is None) == has_failed

@@ -99,6 +99,8 @@ class MethodParameters:
     """Also the chance that unrelated links pass. It is below 1 in 100 by more than the error of its estimate."""
     min_structure: float = 3.6
     """Refuses over 9 in 10 structureless datasets that pass by their links' ranges. Real datasets have 6 or more."""
+    min_unchecked_structure: float = 5
+    """For a run whose lineage check cannot run, so that only the links show a missing type."""
     typical_similarity: float = 0.7
     """Of the signatures of good partners. Support is relative to a mean of this and the run's own level."""
     level_weight: float = 0.75

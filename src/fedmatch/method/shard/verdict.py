@@ -23,17 +23,17 @@ class Verdict(NamedTuple):
     warning: str | None = None
 
 
-def _find_doubtful_links(link_test: LinkTest, swapped_lineages: tuple[str, ...]) -> Doubt | None:
+def _find_doubtful_links(link_test: LinkTest, min_structure: float, swapped_lineages: tuple[str, ...]) -> Doubt | None:
     if link_test.p_value > link_test.max_p_value:
         return Doubt(
             f"the links agree no better than shuffled links can (p = {link_test.p_value:.3f}, at most "
             f"{link_test.max_p_value} passes). They may be wrong or too few, or the datasets may share too few types",
             "Check the links, or add more",
         )
-    if link_test.structure < METHOD.min_structure:
+    if link_test.structure < min_structure:
         return Doubt(
             f"the links agree little better than if one site's cells had no types (structure = "
-            f"{link_test.structure:.1f}, at least {METHOD.min_structure} passes)",
+            f"{link_test.structure:.1f}, at least {min_structure} passes)",
             "Check that each row holds the values of one cell, or add more links",
         )
     if swapped_lineages:
@@ -60,13 +60,14 @@ def decide_verdict(overlap: Overlap, link_test: LinkTest, matching: Matching, ac
     if matching.pair_count == 0:
         return Verdict("no population of one site has a counterpart at the other, so nothing can be matched")
     # Missing lineages make links disagree, and wrong feature names make lineages seem missing, so both are reported.
-    matching_doubt = _find_doubtful_links(link_test, matching.swapped_lineages) or _find_doubtful_support(
-        matching.doubtful_shares, overlap
-    )
+    skipped_check = find_skipped_check(overlap)
+    min_structure = METHOD.min_unchecked_structure if skipped_check else METHOD.min_structure
+    link_doubt = _find_doubtful_links(link_test, min_structure, matching.swapped_lineages)
+    matching_doubt = link_doubt or _find_doubtful_support(matching.doubtful_shares, overlap)
     doubts = [doubt for doubt in (find_doubtful_overlap(overlap), matching_doubt) if doubt]
     causes, remedy = [doubt.cause for doubt in doubts], ". ".join(doubt.remedy for doubt in doubts)
     if doubts and not accept_inconclusive:
         return Verdict(f"the quality check is inconclusive: {_SEPARATOR.join(causes)}. {remedy}; {_OVERRIDE}")
-    if cause := _SEPARATOR.join(filter(None, dict.fromkeys((*causes, find_skipped_check(overlap))))):
+    if cause := _SEPARATOR.join(filter(None, dict.fromkeys((*causes, skipped_check)))):
         return Verdict(warning=f"The quality check is inconclusive: {cause}. Confirm the result with known biology.")
     return Verdict()
