@@ -45,8 +45,8 @@ or permitted two lineages, while real rare ones had 4.5 to 6.7.
 
 1. 30% of a site is of lineages whose *distinct* meta-cells are 12 times rarer at the partner. Shares are among the meta-cells that take part,
    so a sorted file needs no exception. The limit on the support and its three parameters are deleted.
-2. 30% of a site is of lineages of which the run leaves out most at the partner. In an image, a quarter of the best ratio now makes a meta-cell
-   admixed. The six runs with half T cells left out 64% there, and all but two other runs at most 42%.
+2. 30% of a site is of lineages of which the run leaves out most at the partner. The six runs with half T cells left out 52% there, which
+   is a thin margin. Right runs of `mibi_breast` have up to 37%, and simulated ones 27% to 44%, but for one biology with 70% that is now refused.
 
 | Runs: wrong, succeed | 0.4.0 | With the limit on the support | Now |
 |---|---|---|---|
@@ -65,7 +65,7 @@ The limits were chosen on these runs.
 | Leave unmatched whatever chooses an indistinct population with 5 times its share | 21 wrong runs fall to 8 or 6 without a refusal, but the real pairs lose 0.007 to 0.029 in accuracy |
 | The same for a lineage with 10 times its distinct share | `cytof_marrow` loses 0.17 |
 | Rule 1 for the lymphocytes of a declared image too | It refused three single images of `mibi_breast` with 8% to 18% real T cells, of which one has no distinct meta-cell. A small cell among neighbours is a doublet by its markers, so their calls count |
-| Only the lower limit for admixed meta-cells | The worst image with half T cells falls from 32% to 28% |
+| In an image, a quarter of the best ratio makes a meta-cell admixed | The worst image with half T cells falls only from 32% to 28%. It widens the margin of rule 2, but every run of `missing-lineage` then leaves out most T cells and fails. I had kept it until the simulations ran |
 
 **Successes of 0.4.0 that are refused.** All were at most 19% wrong, and `--accept-inconclusive` or a declaration returns them.
 

@@ -8,7 +8,6 @@ from fedmatch.arrays import Array
 from fedmatch.lineages.evidence import EVIDENT_RATIO, LIKELY_FACTOR, Evidence
 from fedmatch.lineages.names import (
     LINEAGES,
-    SOLID_TISSUE_LINEAGES,
     UNKNOWN_INDEX,
     decode_lineages,
     encode_lineages,
@@ -21,8 +20,6 @@ from fedmatch.protocol.spec import Side
 _MIN_KNOWN_RATIO = 1.2
 _PERMITTED_FACTOR = 0.5
 """Of the best ratio."""
-_IMAGE_ADMIXED_FACTOR = 0.25
-"""Of the best ratio. A lineage reaches it if its markers have half the level of the best one's."""
 _HIDING_UNKNOWN_SHARE = 0.05
 """From this share on, the unknown meta-cells may hold a lineage that the dataset declares or cannot test."""
 _CONFIRMING_FACTOR, _RARE_SHARE = 0.55, 0.05
@@ -163,8 +160,7 @@ def find_omitted_lineages(
 def find_admixed_lineages(ratios: Array, declared: tuple[str, ...]) -> Array:
     """Return the mask of the `declared` lineages of which each meta-cell may hold cells, by its own `ratios`."""
     ratios = ratios * unpack_masks(encode_lineages(declared))
-    factor = _IMAGE_ADMIXED_FACTOR if SOLID_TISSUE_LINEAGES.intersection(declared) else _PERMITTED_FACTOR
-    return pack_masks(ratios >= factor * ratios.max(axis=1, keepdims=True))
+    return pack_masks(ratios >= _PERMITTED_FACTOR * ratios.max(axis=1, keepdims=True))
 
 
 def call_cells(ratios: Array, declared: tuple[str, ...]) -> Array:
