@@ -29,6 +29,17 @@ A hung server reports nothing, so a site probes each holder when it announces a 
 | Ask all three at once | Three times the exchanges with the sites |
 | Abandon the others once the replies suffice | If a site is absent, every server waits for it, and only the owner's reply has the reason. The time that one server has needed is therefore granted to the others |
 
+With real processes on 32 idle vCPUs, three servers and 40 runs, in one attempt each:
+
+| One of the servers | p95, s | Slowest of six statuses from new clients, s |
+|---|---|---|
+| Is healthy | 2.38 | |
+| Takes 1 s for each flush | 2.48 | 0.52 |
+| Has hung for several seconds | 2.57 | 0.52 |
+| Hangs as the burst starts | 4.12 | 0.52 |
+
+The last case misses the target of half again. The probable cause is the wait of the clients at the hung owner.
+
 **What remains.** If no further run arrives, a server that hangs in the middle of one keeps it for the 3 s of the link's timeout,
 and a client that waits at that server learns of the end after up to 3.5 s. `cluster status` and the
 atlas commands ask every server, and still wait 4 s for a hung one.
