@@ -22,6 +22,18 @@ def test_random_cases_agree_with_scipy(first_seed):
         solve_and_check(*generate_random_case(seed, max_size=1500))
 
 
+def test_layered_graph_is_solved():
+    """scipy 26147: two vertices a level took exponential time. Each row's best columns are in two adjacent levels."""
+    frequencies = np.sqrt([2, 3, 5, 7, 11, 13, 17, 19]) / 3
+
+    def create_vectors(levels):
+        angles = np.outer(levels, frequencies)
+        return np.round(np.hstack([np.cos(angles), np.sin(angles)]) * VECTOR_NORM / np.sqrt(8)).astype(np.int8)
+
+    levels = np.repeat(np.arange(128), 2)
+    assert len(solve_and_check(create_vectors(levels), create_vectors(levels + 0.5), UNIT // 2).rows) == len(levels)
+
+
 def test_the_solver_computes_the_known_answer():
     check_solver()
 

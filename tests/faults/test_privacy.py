@@ -81,7 +81,7 @@ def cluster(tmp_path_factory):
         for name, site in describe_sites([CELL_COUNT] * 2, seed=1).items():
             path = directory / f"{PLANTED_TEXT}-{name}.h5ad"
             write_planted_source(site, path)
-            # With a random secret, megabytes of scores would now and then hold a 4-byte pattern by chance.
+            # The arrays hold a 4-byte pattern by chance for 0.7% of all secrets. A fixed one makes them repeatable.
             create_secret_store(load_layout(cluster.nodes[name].directory)).write_file("site", _Secret(bytes(32)))
             cluster.prepare_site(name, site.side, path, donor_column="donor")
         cluster.start_processes()
@@ -137,14 +137,26 @@ def find_patterns(patterns, contents):
     return {pattern for content in contents for pattern in patterns if pattern in content}
 
 
+def describe_matches(patterns, payloads):
+    """Return the message type and the surrounding bytes of each match, which distinguish a leak from a coincidence."""
+    return [
+        (msgspec.msgpack.decode(payload).get("type"), pattern.hex(), payload[max(offset - 32, 0) : offset + 32].hex())
+        for payload in payloads
+        for pattern in patterns
+        if (offset := payload.find(pattern)) >= 0
+    ]
+
+
 def test_planted_names_and_values_are_in_no_message_and_no_coordinator_file(cluster, coordinator_files):
     patterns = list_planted_patterns()
     for name in SITES:
         source = get_source_path(cluster, name).read_bytes()
         assert len(find_patterns(patterns, [source])) > len(PLANTED_VALUES)
-    for node in cluster.nodes.values():
-        assert len(payloads := read_payloads(node)) > 4
-        assert not find_patterns(patterns, payloads), node.name
+    payloads = {name: read_payloads(node) for name, node in cluster.nodes.items()}
+    assert min(map(len, payloads.values())) > 4
+    assert describe_matches([b"Solved"], payloads["shard-1"])
+    matches = {name: describe_matches(patterns, sent) for name, sent in payloads.items()}
+    assert not any(matches.values()), json.dumps(matches)
     assert not find_patterns(patterns, coordinator_files.values())
 
 
