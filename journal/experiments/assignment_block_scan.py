@@ -6,11 +6,6 @@
 from typing import NamedTuple
 
 import numpy as np
-
-from fedmatch.arrays import Array
-from fedmatch.assignment.index import BlockIndex
-from fedmatch.assignment.pruning import EXACT_RADIUS_SCALE, ScanSettings
-from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner
 from fedmatch.assignment.tiles import (
     BLOCK_SIZE,
     EXCLUDED_PRICE,
@@ -27,6 +22,11 @@ from fedmatch.assignment.tiles import (
     merge_maxima,
     score_blocks,
 )
+
+from fedmatch.arrays import Array
+from fedmatch.assignment.index import BlockIndex
+from fedmatch.assignment.pruning import EXACT_RADIUS_SCALE, ScanSettings
+from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner
 
 _SEED_COUNT = 8  # Blocks that are scored first, to obtain a cutoff.
 _BATCH_TILES = 8  # Tiles that share 64 blocks while those are in the L2 cache.

@@ -4,9 +4,9 @@
 """
 
 import numpy as np
+from fedmatch.assignment.tiles import EXCLUDED_PRICE
 
 from fedmatch.assignment.scan import CANDIDATE_COUNT
-from fedmatch.assignment.tiles import EXCLUDED_PRICE
 from fedmatch.numerics.kernels import compile_borrowing
 
 
