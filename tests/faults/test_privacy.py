@@ -196,7 +196,7 @@ def test_no_summary_averages_fewer_cells_than_the_floor(cluster, runs, name):
     assert max(max(table.shape) for table in tables) <= CELL_COUNT // FLOOR
 
 
-def test_run_below_a_raised_floor_is_refused_before_any_array_leaves(cluster, runs):
+def test_run_below_a_raised_floor_is_refused_before_any_array_leaves_that_site(cluster, runs):
     """The partner, whose own policy allows the run, sends the server its lineages as it opens it, and nothing else."""
     assert [status.state for status in runs.refused] == ["refused", "refused"]
     assert f"at least {10 * FLOOR} cells" in runs.refused[0].reason

@@ -29,7 +29,13 @@ def test_sampled_rounds_match_common_and_rare_types(site_only_case, site_only_ru
     assert scores.rare_recall > 0.6
 
 
-def test_site_only_cells_stay_unmatched(site_only_case, spec):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with this seed, a third of them have enough support")
+def test_site_only_cells_stay_unmatched(site_only_case, site_only_run):
+    is_unmatched = get_matching(site_only_run, *site_only_case)[1] < 0
+    assert is_unmatched[~np.isin(*site_only_case.labels)].mean() > 0.7
+
+
+def test_site_only_cells_stay_unmatched_on_average(site_only_case, spec):
     """Populations are judged as a whole, so one run leaves 64%, 77% or 87% unmatched."""
     is_shared, shares = np.isin(*site_only_case.labels), []
     for seed in range(8):

@@ -85,6 +85,8 @@ def test_chunks_have_the_embedding_of_the_selected_cells_that_are_not_withdrawn(
 ):
     random = np.random.default_rng(0)
     expected = read_all_cells(create_receiver(), lambda chunk: chunk.embedding)
+    metacell_components = np.repeat(COMPONENTS[::METACELL_SIZE], METACELL_SIZE, axis=0)
+    np.testing.assert_allclose(expected, COMPONENTS + 0.5 * metacell_components, atol=1e-2)
     monkeypatch.setattr(cells_module, "_CELLS_PER_CHUNK", chunk_size)
     order, withdrawn_rows = random.permutation(CELL_COUNT).astype(np.int32), np.arange(0, CELL_COUNT, 4)
     indices = np.delete(np.argsort(order), withdrawn_rows)

@@ -46,10 +46,12 @@ def test_small_site_starts_no_worker_by_default(cluster):
 
 def test_worker_computes_concurrent_runs_with_the_same_bytes(cluster):
     worker = wait_for_worker(cluster)
-    read_bytes = worker.io_counters().read_chars
+    assert read_result(cluster, submit_run(cluster)) == cluster.reference
+    descriptor_count, read_bytes = worker.num_fds(), worker.io_counters().read_chars
     run_ids = [submit_run(cluster) for _ in range(3)]
     assert [read_result(cluster, run_id) for run_id in run_ids] == [cluster.reference] * 3
     assert worker.io_counters().read_chars > read_bytes
+    wait_until(lambda: worker.num_fds() <= descriptor_count, 10)
 
 
 @pytest.mark.parametrize("inject_fault", [psutil.Process.kill, psutil.Process.suspend])
