@@ -44,9 +44,10 @@ or permitted two lineages, while real rare ones had 4.5 to 6.7.
 **Choice.** Two refusals in round 0, which change no matching.
 
 1. 30% of a site is of lineages whose *distinct* meta-cells are 12 times rarer at the partner. Shares are among the meta-cells that take part,
-   so a sorted file needs no exception. The limit on the support and its three parameters are deleted.
-2. 30% of a site is of lineages of which the run leaves out most at the partner. The six runs with half T cells left out 52% there, which
-   is a thin margin. Right runs of `mibi_breast` have up to 37%, and simulated ones 27% to 44%, but for one biology with 70% that is now refused.
+   so a sorted file needs no exception. The limit on the support and its three parameters are deleted. A lineage that is called for 0.43 of the
+   partner's share is exempt. That margin is thin: wrong runs reach 0.415, and two rescaled real panels have 0.45 and 0.49.
+2. 30% of a declared image is lymphocytes that the partner lacks. With half T cells, `mibi_breast` calls only a third, and the others hide in
+   their neighbours' populations.
 
 | Runs: wrong, succeed | 0.4.0 | With the limit on the support | Now |
 |---|---|---|---|
@@ -65,7 +66,8 @@ The limits were chosen on these runs.
 | Leave unmatched whatever chooses an indistinct population with 5 times its share | 21 wrong runs fall to 8 or 6 without a refusal, but the real pairs lose 0.007 to 0.029 in accuracy |
 | The same for a lineage with 10 times its distinct share | `cytof_marrow` loses 0.17 |
 | Rule 1 for the lymphocytes of a declared image too | It refused three single images of `mibi_breast` with 8% to 18% real T cells, of which one has no distinct meta-cell. A small cell among neighbours is a doublet by its markers, so their calls count |
-| In an image, a quarter of the best ratio makes a meta-cell admixed | The worst image with half T cells falls only from 32% to 28%. It widens the margin of rule 2, but every run of `missing-lineage` then leaves out most T cells and fails. I had kept it until the simulations ran |
+| In an image, a quarter of the best ratio makes a meta-cell admixed | The worst image with half T cells falls only from 32% to 28%. Runs of `missing-lineage` then leave out 63% to 97% of their T cells |
+| Instead of rule 2, refuse if most meta-cells of a common lineage are left out | It separated the real runs, so I kept it until the simulations ran: it refused all 15 of `missing-lineage`. Without the lower limit, wrong runs have 52% or less and right ones up to 70% |
 
 **Successes of 0.4.0 that are refused.** All were at most 19% wrong, and `--accept-inconclusive` or a declaration returns them.
 

@@ -77,7 +77,7 @@ def test_an_image_that_is_half_t_cells_is_not_matched_with_rna_without_them(tiss
     protein = tissues.prepare_tissue("mibi_breast", "protein", TUMOUR, enrich_cells("T/NK"))
     rna = tissues.prepare_tissue("mibi_breast", "rna", TUMOUR[2:], leave_doublets("T/NK", 0.01))
     failure = match_tissues(protein, rna, tissues.read_links("mibi_breast")).reports[-1].failure
-    assert "meta-cells of the protein dataset also show a lineage that the rna dataset does not share" in failure
+    assert "many further such cells have their neighbours' markers" in failure
 
 
 DISTINCT_DOUBLETS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they pass for a rare, real tumour")

@@ -79,8 +79,10 @@ class MethodParameters:
     max_trace_counterpart_share: float = 0.3
     """From this share on, any run is inconclusive if the partner's distinct meta-cells of those lineages are
     `trace_ratio` times rarer. See journal/lineage-traces.md."""
-    trace_share_ratio: float = 0.5
+    trace_share_ratio: float = 0.43
     """A lineage that is called for this fraction of its share at the partner is dim, and not a trace."""
+    max_missing_lymphocyte_share: float = 0.3
+    """Of an image's meta-cells. With a third of missing T cells, over a quarter of the RNA got wrong partners."""
     max_unchecked_share: float = 0.35
     """An undeclared run is inconclusive if more of a site's meta-cells are unknown. Real images have up to 0.25."""
     max_unconfirmed_share: float = 0.25

@@ -77,6 +77,11 @@ def _find_rare_counterparts(overlap: Overlap, side: Side) -> dict[str, float]:
     }
 
 
+def _is_declared_image(overlap: Overlap, side: Side) -> bool:
+    has_solid_tissue = not SOLID_TISSUE_LINEAGES.isdisjoint(overlap.sites[side].lineages)
+    return overlap.is_declared and side == "protein" and has_solid_tissue
+
+
 def _compute_run_shares(overlap: Overlap, side: Side) -> tuple[dict[str, float], dict[str, float]]:
     """Return the share of each call, and its distinct part, among the meta-cells of `side` that take part."""
     site = overlap.sites[side]
@@ -84,7 +89,7 @@ def _compute_run_shares(overlap: Overlap, side: Side) -> tuple[dict[str, float],
     shares = {name: share - excluded.get(name, 0) for name, share in site.shares.items()}
     total = sum(shares.values()) or 1
     distinct = site.distinct or {}
-    if overlap.is_declared and side == "protein" and SOLID_TISSUE_LINEAGES.intersection(site.lineages):
+    if _is_declared_image(overlap, side):
         distinct = distinct | {name: shares.get(name, 0) for name in _LYMPHOID_LINEAGES}
     return {name: value / total for name, value in shares.items()}, {
         name: value / total for name, value in distinct.items()
@@ -118,22 +123,17 @@ def _find_trace_counterparts(overlap: Overlap, side: Side) -> Doubt | None:
     )
 
 
-def _find_obscured_counterparts(overlap: Overlap, side: Side) -> Doubt | None:
-    """Return a doubt if much of the partner is of lineages of which the run leaves out most meta-cells of `side`.
-
-    Those are mixed with a lineage that the partner lacks, and in an image so are many cells of the remaining ones.
-    """
-    site, partner = overlap.sites[side], PARTNER_SIDES[side]
-    names = [name for name in overlap.common_lineages if 2 * site.unshared.get(name, 0) > site.shares.get(name, 0)]
-    partner_shares = _compute_run_shares(overlap, partner)[0]
-    share = sum(partner_shares.get(name, 0) for name in names)
-    if not overlap.is_declared or share < METHOD.max_trace_counterpart_share:
+def _find_hidden_lymphocytes(overlap: Overlap) -> Doubt | None:
+    """Return a doubt if much of an image is lymphocytes that the partner lacks. Many have their neighbours' calls."""
+    names = [name for name in _LYMPHOID_LINEAGES if name not in overlap.common_lineages]
+    shares = {name: share for name, share in overlap.sites["protein"].shares.items() if name in names}
+    if not _is_declared_image(overlap, "protein") or sum(shares.values()) < METHOD.max_missing_lymphocyte_share:
         return None
     return Doubt(
-        f"most {', '.join(names)} meta-cells of the {side} dataset also show a lineage that the {partner} dataset does "
-        f"not share, and {share:.0%} of the {partner} meta-cells would be matched to the rest (under "
-        f"{METHOD.max_trace_counterpart_share:.0%} passes)",
-        f"Remove the cells of the lineages that are not common from the {side} source, and from its declaration",
+        f"{sum(shares.values()):.0%} of the protein meta-cells are {', '.join(shares)}, which the rna dataset does not "
+        f"share (under {METHOD.max_missing_lymphocyte_share:.0%} passes); in an image, many further such cells have "
+        "their neighbours' markers, so they cannot be left out",
+        "Remove those cells from the protein source, and their lineage from its declaration",
     )
 
 
@@ -196,8 +196,8 @@ def _find_lineage_doubt(overlap: Overlap) -> Doubt | None:
             return doubt
     if (cause := find_skipped_check(overlap)) and not any(site.is_exempt for site in overlap.sites.values()):
         return Doubt(cause, f"{DECLARATION_ADVICE}. For tissue that those lineages do not describe, declare none")
-    checks = _find_trace_counterparts, _find_obscured_counterparts
-    return next(filter(None, (find_doubt(overlap, side) for find_doubt in checks for side in SIDES)), None)
+    trace_doubt = _find_trace_counterparts(overlap, "protein") or _find_trace_counterparts(overlap, "rna")
+    return trace_doubt or _find_hidden_lymphocytes(overlap)
 
 
 def find_skipped_check(overlap: Overlap) -> str | None:
