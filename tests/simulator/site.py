@@ -16,6 +16,7 @@ from fedmatch.site.daemon.permissions import Permissions
 from fedmatch.site.daemon.runs import RunQueue
 from fedmatch.site.daemon.site_state import SiteState
 from fedmatch.site.state.log_segments import CheckpointEntry, LogSegments, RecordEntry
+from fedmatch.storage.files import _DIRECTORY_LOCK
 from tests.simulator.disk import Inode, MemoryPath
 from tests.simulator.inline_loop import InlineLoop
 from tests.simulator.method import Dataset, State, require, unpack_values
@@ -186,7 +187,8 @@ class Site(Node):
     def reach_crash_point(self, operation, target):
         super().reach_crash_point(operation, target)
         # A real thread would wait for the lock; the simulated one runs on this thread and would deadlock.
-        if self.concurrent_pull and self._run_id is not None and not self.has_exclusive_lock:
+        is_locked = self.has_exclusive_lock or _DIRECTORY_LOCK.locked()
+        if self.concurrent_pull and self._run_id is not None and not is_locked:
             countdown, server = self.concurrent_pull
             self.concurrent_pull = (countdown - 1, server) if countdown else None
             if not countdown and not self.is_disk_full:
