@@ -52,12 +52,12 @@ or permitted two lineages, while real rare ones had 4.5 to 6.7.
 | Runs: wrong, succeed | 0.4.0 | With the limit on the support | Now |
 |---|---|---|---|
 | `traces`, undeclared | 23, 95 | 3, 9 | 0, 0 |
-| Declared without the traces | 7, 181 | 3, 180 | 0, 174 |
+| Declared without the traces | 7, 181 | 3, 180 | 0, 178 |
 | Declared with them | 21, 110 | 15, 75 | 0, 16 |
 | `overlap` | 0, 77 | 1, 73 | 0, 73 |
 | `undeclared` | 0, 34 | 1, 26 | 0, 27 |
 
-The limits were chosen on these runs.
+The limits were chosen on these runs, and the worst that succeeds has 24.9% in a wrong lineage.
 
 | Also tried | Result |
 |---|---|

@@ -103,7 +103,7 @@ With the scale restored, the deviation of the coverage between runs fell from 0.
 **Mixing made the compositions agree.** The next consortium still lost 0.033 in coverage with a third of the RNA. Mixed tumours are
 homogeneous, so the typical difference of the compositions fell from 1.3 to 0.35, and an ordinary myeloid population of 4% counted as a missing subtype
 for some secrets. That term is now omitted if a dataset has a mixed lineage, which the final summary says in one bit. Three consortia with new secrets
-then lost at most 0.014, 0.007 and 0.006 in coverage, 0.016, 0.014 and 0.013 in lineage accuracy, and 0.06 in the worst CD4 correlation.
+then lost at most 0.014, 0.007 and 0.006 in coverage, 0.016, 0.014 and 0.013 in lineage accuracy, and 0.06 in the worst CD4 correlation. A later one lost 0.007 and 0.014.
 
 The mean loss stays. These are coverage / right / wrong lineage of `mibi_breast` with all of the RNA, over four to six draws of 97% of its cells.
 

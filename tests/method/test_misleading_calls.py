@@ -100,10 +100,10 @@ def test_a_frequent_call_with_few_distinct_metacells_is_no_counterpart_for_half_
     assert "the protein dataset shares so few distinct T cells" in run.reports[-1].failure
 
 
-def dim_panel(cells):
-    """Return `cells` with 3% of the signal of the lineages' markers, over the background of other cells."""
+def dim_panel(cells, table=DEFINING_MARKERS):
+    """Return `cells` with 3% of the signal of the markers in `table`, over the background of other cells."""
     generator, values = np.random.default_rng(0), cells.to_df().to_numpy(copy=True)
-    for channel in set().union(*find_markers(list(cells.var_names), DEFINING_MARKERS).values()):
+    for channel in set().union(*find_markers(list(cells.var_names), table).values()):
         column = values[:, channel]
         values[:, channel] = 0.03 * column + 0.97 * generator.choice(np.sort(column)[: len(column) // 2], len(column))
     cells.X = values
@@ -118,6 +118,20 @@ def test_a_run_whose_lineage_check_cannot_run_needs_a_declaration(tissues, linea
     cause = "the lineage tables recognise too few protein meta-cells to check"
     assert (report.failure is not None) == has_failed
     assert (cause in (report.failure or report.warning or "")) == (lineages != BLOOD)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without their markers, B cells are unknown or miscalled")
+def test_an_undeclared_lineage_with_dim_markers_is_not_matched_with_rna_that_lacks_it(tissues):
+    b_labels = ["B", "B precursor", "Plasma"]
+    protein = tissues.prepare_tissue(
+        "cytof_marrow", "protein", None, lambda cells: dim_panel(cells, {"B": DEFINING_MARKERS["B"]})
+    )
+    rna = tissues.prepare_tissue(
+        "cytof_marrow", "rna", None, lambda cells: cells[~cells.obs["label"].isin([*b_labels, "unlabelled"])]
+    )
+    run = match_tissues(protein, rna, tissues.read_links("cytof_marrow"))
+    is_b_cell = np.isin(protein.labels, b_labels)
+    assert run.reports[-1].failure or (compute_result(run, "protein")["pair"][is_b_cell] >= 0).mean() < 0.5
 
 
 def test_a_lineage_with_called_cells_is_not_reported_as_undetected(tissues):
