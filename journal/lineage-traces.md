@@ -65,7 +65,8 @@ The limits were chosen on these runs, and the worst that succeeds has 24.9% in a
 | The flow between the final populations instead of the calls | 4 to 6 of those, and up to 4 undeclared |
 | Leave unmatched whatever chooses an indistinct population with 5 times its share | 21 wrong runs fall to 8 or 6 without a refusal, but the real pairs lose 0.007 to 0.029 in accuracy |
 | The same for a lineage with 10 times its distinct share | `cytof_marrow` loses 0.17 |
-| Rule 1 for the lymphocytes of a declared image too | It refused three single images of `mibi_breast` with 8% to 18% real T cells, of which one has no distinct meta-cell. A small cell among neighbours is a doublet by its markers, so their calls count |
+| Rule 1 for the lymphocytes of a declared image too | It refused three single images of `mibi_breast` with 8% to 18% real T cells, of which one has no distinct meta-cell. A small cell among neighbours is a doublet by its markers, so its declaration decides |
+| The same by their calls instead of their distinct meta-cells | It refused 7 runs of the `atlas` part, whose RNA of single patients has 15 times the T cells of an image |
 | In an image, a quarter of the best ratio makes a meta-cell admixed | The worst image with half T cells falls only from 32% to 28%. Runs of `missing-lineage` then leave out 63% to 97% of their T cells |
 | Instead of rule 2, refuse if most meta-cells of a common lineage are left out | It separated the real runs, so I kept it until the simulations ran: it refused all 15 of `missing-lineage`. Without the lower limit, wrong runs have 52% or less and right ones up to 70% |
 
@@ -77,6 +78,8 @@ The limits were chosen on these runs, and the worst that succeeds has 24.9% in a
 | Undeclared, with a large lineage removed: three | Only traces of it are called, as in the wrong runs |
 | `cytof_marrow` against sorted B or myeloid cells | Its panel has no pan marker of NK cells, which is the case that matched a fifth of a tumour |
 | Undeclared monocytes of `teaseq`; sorted B cells of the spleen | The lineage check cannot run; the link test gives p = 0.009 |
+
+Rule 1 also refuses runs of the `atlas` part, which took no part in the choice: one patient's RNA with very little epithelium, and images with little stroma.
 
 **Left.** In `mibi_dcis`, a dim cell with a tumour cell attached has keratins and nothing else. With 3% of such doublets, 3.6% to 3.9% of the meta-cells are distinct,
 so the ratio is 11.5 to 13.3 and the run can pass. Real lineages that 0.4.0 matched rightly have 9.4 to 10.3. `tests/method/test_misleading_calls.py` has that expected failure.

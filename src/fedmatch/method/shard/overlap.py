@@ -14,7 +14,7 @@ DECLARATION_ADVICE = (
     "--rna-lineages of match, so that the run matches only the common ones"
 )
 _LYMPHOID_LINEAGES = ("T", "NK", "B")
-"""In an image, these small cells nearly always have their neighbours' markers too, so they need not be distinct."""
+"""In an image, these small cells nearly always have their neighbours' markers too, so their declaration decides."""
 
 
 def measure_overlap(summaries: list[Arrays]) -> Metrics:
@@ -89,8 +89,6 @@ def _compute_run_shares(overlap: Overlap, side: Side) -> tuple[dict[str, float],
     shares = {name: share - excluded.get(name, 0) for name, share in site.shares.items()}
     total = sum(shares.values()) or 1
     distinct = site.distinct or {}
-    if _is_declared_image(overlap, side):
-        distinct = distinct | {name: shares.get(name, 0) for name in _LYMPHOID_LINEAGES}
     return {name: value / total for name, value in shares.items()}, {
         name: value / total for name, value in distinct.items()
     }
@@ -108,6 +106,7 @@ def _find_trace_counterparts(overlap: Overlap, side: Side) -> Doubt | None:
         for name in overlap.common_lineages
         if 0 < shares.get(name, 0) < METHOD.trace_share_ratio * partner_shares.get(name, 0)
         and METHOD.trace_ratio * distinct.get(name, 0) <= partner_shares[name]
+        and not (name in _LYMPHOID_LINEAGES and _is_declared_image(overlap, side))
     ]
     calls = [*names, "unknown"] if set(names) & set(ELUSIVE_LINEAGES) else names
     share = sum(partner_shares.get(name, 0) for name in calls)
