@@ -26,6 +26,7 @@ from fedmatch.protocol.atlas import PopulationRequest
 from fedmatch.protocol.records import Signed
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.releases.levels import compute_level_factors
 from fedmatch.site.atlas_export import load_atlas
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.atlas_releases import AtlasDataset, PlainPopulations, PlainSummary
@@ -76,6 +77,8 @@ class Version(NamedTuple):
     alignment: dict
     """The partner's arrays."""
     partner_labels: set[str]
+    level_factors: np.ndarray
+    """Those of `LINKED_GENES`, from the site's secret."""
 
     def get_means(self):
         return self.rows[:, GENES].X.astype(float)
@@ -152,6 +155,7 @@ def observe_version(consortium, name, cells):
         decode_arrays(list_summaries(consortium, key)[-1]),
         decode_arrays(alignment.datasets["panel"]),
         set(load_atlas(consortium.directory / PARTNER, name).obs["atlas_label"].dropna()),
+        compute_level_factors(dataset, LINKED_GENES),
     )
 
 
@@ -295,7 +299,7 @@ def test_gene_of_two_cells_or_two_donors_reads_like_an_absent_gene(case):
 def test_means_and_scores_are_averages_of_the_shared_metacells_and_no_second_values(protected_versions):
     for version in protected_versions:
         expected, means = version.metacells.groupby(level=0).mean().to_numpy(), version.rows[:, LINKED_GENES].X
-        factors = means.sum(axis=0) / expected[:, : len(LINKED_GENES)].sum(axis=0)  # One for each gene.
+        factors = version.level_factors
         assert (np.abs(np.log(factors)) <= 0.375).all()
         np.testing.assert_allclose(np.hstack([means / factors, version.summary["scores"][0]]), expected, atol=1e-3)
 
