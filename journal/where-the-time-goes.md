@@ -1,30 +1,29 @@
 # Where the burst's time goes
 
-The burst takes 2.7 times its lower bound. It waits for the main process of its busiest site, while about 60% of the
-machine's CPU capacity is unused. Disks are not the limit here.
+The burst takes 1.7 times its lower bound; before this release's speed work it took 2.7 times. Its p95 is 1.8 to 2.2 times lower
+than that of 0.4.0. **Four of the five [targets](#against-040) were missed.** The sites' workers now use half of the CPU time.
 
 ## Conditions
 
-```sh
-.venv/bin/python -m benchmarks.timeline --directory DIR --min-cells 600000 --max-cells 600000 --seed 212 232
-```
-
-Commit 6db4ae3 ran 40 runs at once on 14 sites, one server and 32 shards, each burst the first after a start. All nodes
-shared one otherwise idle virtual machine: 32 AMD EPYC vCPUs (family 25), 128 GiB, ext4, Python 3.11.7, loopback links.
-Sites had the full 60,000 meta-cells (at least 59,967), but **600,000 cells instead of 1 to 3 million**, to shorten the
-preparation. The result phase grows with the cells. Every run passed the burst's checks.
-
-The table is the median of three repeats of seed 232, whose busiest site has 22 runs; the p95 selected the repeat.
+Commit 11d635a7 ran 40 runs at once on 14 sites of 1 to 3 million cells and 60,000 meta-cells, one server and 32 shards. Each
+burst was the first after a start. All nodes shared one otherwise idle virtual machine: 32 AMD EPYC vCPUs (Zen 3, AVX2), 128 GiB,
+ext4, Python 3.11.7, loopback links. The busiest site has 17 runs with seed 701 and 22 with seed 720. Neither draw took part
+in tuning. Every run passed the burst's checks.
 
 ## The table
 
-| Whole burst | Seconds | Range of the three repeats |
-|---|---|---|
-| p50 | 6.11 | 5.98 to 6.34 |
-| p95 | 7.53 | 7.39 to 7.85 |
-| Last run | **7.71** | 7.55 to 8.01 |
-| Lower bound for this code: 92.7 core-s / 32 cores | **2.90** | 2.81 to 2.92 |
-| One run alone, the other lower bound | 0.94 | 0.91 to 0.97 |
+```sh
+.venv/bin/python -m benchmarks.timeline --directory DIR --seed 720
+```
+
+This was measured once, directly after the first and slowest of the three repeats [below](#against-040).
+
+| Whole burst | Seconds |
+|---|---|
+| p50; p95 | 3.42; 4.06 |
+| Last run | **4.27** |
+| Lower bound for this code: 82.1 core-s / 32 cores | **2.57** |
+| One run alone, the other lower bound | 0.93 |
 
 The bound takes today's CPU time as given. The arithmetic alone is far less: estimates from the operation counts of 0.4.0,
 at the peak rates in [the roofline](speed-roofline.md), add up to 0.13 core-s a run, or 0.17 s for the burst. That figure is
@@ -32,71 +31,140 @@ not measured, was not counted again for this commit, and omits encoding, encrypt
 
 | Phase, s | Half done | 90% | All | Mean duration | In the last 4 runs | Alone |
 |---|---|---|---|---|---|---|
-| Submit | 0.39 | 0.56 | 0.61 | 0.34 | 0.48 | 0.01 |
-| Admission | 0.54 | 1.13 | 4.30 | 0.45 | 2.65 | 0.01 |
-| Rounds | 4.08 | 6.29 | 7.14 | **2.99** | 3.76 | 0.44 |
-| Final solve | 4.77 | 6.76 | 7.58 | 0.66 | 0.45 | 0.36 |
-| Result | 5.23 | 6.92 | 7.68 | 0.43 | 0.12 | 0.10 |
-| Outcome | 6.11 | 7.03 | 7.71 | 0.37 | 0.05 | 0.03 |
+| Submit | 0.37 | 0.65 | 0.71 | 0.37 | 0.60 | 0.03 |
+| Admission | 0.38 | 0.80 | 0.86 | 0.05 | 0.12 | 0.00 |
+| Rounds | 2.08 | 2.69 | 2.81 | **1.44** | 1.91 | 0.39 |
+| Final solve and result | 3.23 | 4.02 | 4.23 | **1.24** | 1.43 | 0.46 |
+| Outcome | 3.41 | 4.05 | 4.27 | 0.12 | 0.04 | 0.04 |
 
-| Until 90% had ended (7.03 s) | Nodes | Core-s | Computing, % | Waiting for a core | Disk | Waiting for others | No run left |
+| Until 90% had ended (4.05 s) | Nodes | Core-s | Computing, % | Waiting for a core | Disk | Waiting for others | No run left |
 |---|---|---|---|---|---|---|---|
-| Busiest site: main process | 1 | 4.4 | **29** | **67** | 0 | 4 | 0 |
-| Its workers | 1 | 5.2 | 26 | 13 | 0 | 62 | 0 |
-| Other sites: main process | 13 | 10.6 | 8 | 9 | 1 | 66 | 17 |
-| Their workers | 13 | 16.4 | 7 | 3 | 0 | 73 | 17 |
-| Server | 1 | 2.9 | 34 | 11 | 0 | 55 | 0 |
-| Shards | 32 | 46.6 | 10 | 3 | 0 | 87 | 0 |
-| Client | 1 | 0.5 | 4 | 1 | 0 | 95 | 0 |
+| Busiest site: main process | 1 | 2.5 | 34 | 46 | 0 | 21 | 0 |
+| Its workers | 1 | 8.7 | 53 | 22 | 0 | 25 | 0 |
+| Other sites: main process | 13 | 8.4 | 10 | 10 | 1 | 60 | 18 |
+| Their workers | 13 | 31.9 | 19 | 12 | 0 | 50 | 19 |
+| Server | 1 | 3.1 | **63** | 19 | 2 | 15 | 0 |
+| Shards | 32 | 25.6 | 15 | 2 | 0 | 82 | 0 |
+| Client | 1 | 0.5 | 6 | 2 | 0 | 92 | 0 |
 
 | The last 4 runs: sites (their runs) | Admitted, s | Ended, s |
 |---|---|---|
-| protein-1 (22), rna-3 (4) | 1.60 | 7.45 |
-| protein-1 (22), rna-6 (1) | 4.23 | 7.61 |
-| protein-1 (22), rna-1 (19) | 2.71 | 7.64 |
-| protein-1 (22), rna-1 (19) | 4.30 | 7.71 |
+| protein-4 (4), rna-1 (22) | 0.80 | 4.10 |
+| protein-4 (4), rna-1 (22) | 0.80 | 4.14 |
+| protein-3 (5), rna-1 (22) | 0.85 | 4.20 |
+| protein-6 (1), rna-1 (22) | 0.75 | 4.27 |
 
-**The last runs were last because their site had more work.** In all three repeats, each of them used protein-1, and one
-or two had waited over 3.5 s for admission. The 18 runs without that site had a median of 3.46 s and ended by 5.41 s. The
-tail itself is short, 0.7 s. No fault was injected, and all nodes had the same processor.
+**The last runs were last because they started late at the site with the most work.** All four used rna-1, and their submits took
+0.60 s against a mean of 0.37 s. The 18 runs without that site had a median of 2.59 s and ended by 3.25 s. The tail itself is
+0.2 s. No fault was injected, and all nodes had the same processor.
 
-With seed 212, where two sites have 17 runs each, the last run ended at 5.64 s (5.39 to 5.69), 1.8 to 1.9 times its bound.
-In the two repeats whose full table was kept, the tail was at most 0.12 s and the busiest main process was runnable for
-92% and 97% of the time.
+## What binds now
+
+- **Total CPU time** explains 2.6 of the 4.3 s. The sites' workers have 50% of it, the shards 32%, the sites' main processes 14%
+  and the server 4%. A third of 0.4.0's p95 is 2.1 and 2.7 s, which leaves no room above that bound.
+- **The single server** is runnable for 82% of the time, and its 3.1 core-s are 77% of one core.
+  [Three servers](speed-messages.md) were faster on smaller sites, and were not measured here.
+- **The busiest site** takes part in every run of the last second. Its main process is runnable for 80% of the time, and its workers for 75%.
+
+No part of a result stands out. One at 2 million cells took 230 ms on a loaded Zen 4 core, and the rounds 60 ms. Its profile has
+35% in multiplication loops, 44% in other kernels, and 21% in numpy, Python and reads, with no other part above 4%.
+Nothing in those kernels was changed.
+
+Untested: the local cluster starts each node in its own session, so Linux's autogroup scheduling gives the busiest site the same
+share of the processor as one shard.
+
+## Against 0.4.0
+
+```sh
+.venv/bin/python -m benchmarks.burst --directory DIR --seed 701 720
+.venv/bin/python -m benchmarks.burst --directory DIR --seed 701 --wide-area --runs 1
+.venv/bin/python -m benchmarks.burst --directory DIR --seed 720 --flush-delay 0.1
+.venv/bin/python -m benchmarks.atlas --directory DIR
+```
+
+| Target | Measured, median | Verdict |
+|---|---|---|
+| A p95 of a third of 0.4.0's | 0.56 of it with seed 701, 0.46 with seed 720 | Missed |
+| 1.3 core-s a run | 1.93 | Missed |
+| A run over 40 ms and 100 Mbit/s in 1.4 s | 1.77 s | Missed |
+| With flushes of 100 ms, a p95 of at most 1.5 times the usual | 1.17 (1.04, 1.17 and 1.27 by repeat) | Met |
+| An atlas of 14 sites in 15 s | 15.2 s, once | Missed |
+
+The commits alternated three times, without sampling or a warm-up, and each prepared its own sites. Each cell has the three
+repeats in order. None was discarded.
+
+| Measure | 0.4.0 (4aa17ec) | 11d635a7 |
+|---|---|---|
+| **Seed 701:** p50, s | 4.61, 5.46, 5.66 | 3.07, 3.24, 2.87 |
+| p95, s | 5.13, 6.19, 6.27 | 3.49, 3.71, 3.20 |
+| One run alone, s | 0.96, 1.15, 1.14 | 0.72, 0.76, 0.69 |
+| Core-s a run | 2.66, 2.94, 2.91 | 1.89, 2.07, 1.75 |
+| Of those: sites; shards | 1.35, 1.49, 1.51; 1.24, 1.36, 1.31 | 1.23, 1.35, 1.14; 0.58, 0.64, 0.55 |
+| Server | 0.07, 0.09, 0.09 | 0.07, 0.08, 0.06 |
+| Largest site; server, MiB | 1,016, 1,015, 1,030; 189, 186, 194 | 1,038, 1,043, 1,046; 251, 249, 254 |
+| Accuracy in every repeat: mean; worst run | 0.906; 0.864 | 0.909; 0.888 |
+| **Seed 720:** p50, s | 5.71, 6.41, 6.46 | 3.44, 3.06, 2.66 |
+| p95, s | 7.05, 8.16, 8.09 | 4.17, 3.72, 3.24 |
+| One run alone, s | 0.97, 1.17, 1.08 | 0.90, 0.80, 0.70 |
+| Core-s a run | 2.51, 2.82, 2.71 | 2.11, 1.96, 1.77 |
+| Of those: sites; shards | 1.26, 1.41, 1.36; 1.18, 1.33, 1.26 | 1.35, 1.29, 1.15; 0.67, 0.60, 0.55 |
+| Server | 0.07, 0.08, 0.08 | 0.09, 0.08, 0.07 |
+| Largest site; server, MiB | 1,024, 1,016, 1,026; 182, 179, 172 | 1,049, 1,053, 1,058; 217, 219, 215 |
+| Accuracy in every repeat: mean; worst run | 0.906; 0.872 | 0.906; 0.872 |
+| A site's restart afterwards, s | 3.27, 3.30, 3.16 | 4.82, 4.22, 3.93 |
+| **Flushes of 100 ms, seed 720:** p50, s | | 3.69, 3.68, 3.44 |
+| p95, s | | 4.35, 4.37, 4.10 |
+| Core-s a run | | 2.03, 1.94, 1.83 |
+| **40 ms and 100 Mbit/s:** the first run after a start, s | 2.25, 2.32, 2.17 | 1.94, 1.74, 1.75 |
+| The median of the next three, s | 2.15, 2.29, 2.09 | 1.90, 1.77, 1.66 |
+| **Time that the vCPUs waited for the host**, s | 1, 9, 3 | 36, 4, 3 |
+
+The CPU time fell at the shards, by half. The sites' ranges overlap. **Three figures are clearly worse than with 0.4.0**, and their causes
+were not traced: a site's restart, the server's memory, and the prepared cluster's size on disk, which is 22 GiB instead of 12.
+
+The atlas ran once, last. Its 49 runs were matched after 5.7 s, and the labels and axes took the other 9.5 s. Each run cost 5.29 core-s
+at the sites, 0.61 at the shards and 0.15 at the server. Before the speed work, one atlas on another such machine took 12.9 s, so **a slowdown is
+possible**. The repeat with a site, the server and the client killed after 28 matched runs took only 11.0 s, with equal exports.
+Why it was faster was not traced; warm caches are the likely cause.
+
+## Workers and threads
+
+Commit 159470f ran two bursts of seed 232 for each setting, at full size on the same kind of machine.
+
+| Workers x threads for results, at each site | p95, s | The sites' core-s a run | One run alone, s |
+|---|---|---|---|
+| 4 x 8 | 4.50, 4.47 | 1.45, 1.47 | 0.85, 0.84 |
+| 8 x 1 | 4.11, 4.04 | 1.30, 1.27 | 1.19, 0.91 |
+| **4 x 2 (chosen)** | 4.14, 4.23 | 1.29, 1.29 | 0.90, 0.84 |
+| 8 x 2 | 4.31, 4.04 | 1.42, 1.38 | 1.00, 0.86 |
+
+## Before the speed work
+
+Commit 6db4ae3 had sites of **600,000 cells**, so its results were cheaper than those above. These figures are from the median of three
+repeats of seed 232, whose busiest site has 22 runs.
+
+| Measure | 6db4ae3 |
+|---|---|
+| p50; p95; last run, s | 6.11; 7.53 (7.39 to 7.85); 7.71 |
+| Lower bound, 92.7 core-s / 32 cores; one run alone, s | 2.90; 0.94 |
+| Mean s of submit; admission; rounds; final solve; result; outcome | 0.34; 0.45; **2.99**; 0.66; 0.43; 0.37 |
+| Core-s until 90% had ended: the busiest main process; the other 13; workers; server; shards | 4.4; 10.6; 21.6; 2.9; 46.6 |
+| The busiest main process: computing; waiting for a core | 29%; **67%** |
+| The last 4 runs, all at the busiest site: admitted; ended, s | 1.60 to 4.30; 7.45 to 7.71 |
+| p95 without sampling, seed 212; seed 232, s | 5.31, 5.05, 5.86; 7.12, 7.41, 7.92 |
+| The same for 0.4.0, whose first repeat had a busy host | 7.53, 5.00, 5.18; 8.18, 6.81, 6.96 |
+
+That burst waited for the main process of its busiest site, while 60% of the CPU capacity was unused. This led to [the site's log](site-log.md).
 
 ## Method, and what is missing
 
 - **Phases.** The client times the submit's reply and the outcome. The other phases end at the later of the two sites:
-  admission with its first audited message, the rounds with its last, the final solve with the modification time of the final
-  checkpoint, and the result with that of the result file.
-- **Shares.** A separate process read the state and the `schedstat` of every thread 87 times. A process counts as runnable if
+  admission with its first audited message, the rounds with its last, and the result with the modification time of its file.
+- **Shares.** A separate process read the state and the `schedstat` of every thread 44 times. A process counts as runnable if
   any thread is, otherwise as on disk if any is in uninterruptible sleep, and otherwise as waiting. A row of one node thus has
-  an error of about 5 points, and a flush is hidden while another thread is runnable.
+  an error of about 7 points, and a flush is hidden while another thread is runnable.
 - **Derived:** the runnable share is split in the ratio of the threads' CPU time to their run queue time. That understates
-  computing where many threads queue at once. The busiest main process was runnable for 96% of the time, and its 4.4 core-s
-  are 63% of one core.
-- **Not measured:** which lock or peer a sleeping thread waits for, and why threads queue on a machine with free cores;
-  handovers of the GIL are the likely cause. Sending is part of computing on loopback. Separate machines, slow links and
-  more than 40 runs are not covered.
-- **Cost of sampling.** The median p95 was 7.53 s with it and 7.41 s without; for seed 212, 5.58 and 5.31 s.
-
-## Against 0.4.0
-
-`benchmarks.burst` ran alternately on both commits, without sampling. Each cell has the three repeats in order.
-
-| Measure | 0.4.0 (4aa17ec) | 6db4ae3 |
-|---|---|---|
-| p95, seed 212, s | 7.53, 5.00, 5.18 | 5.31, 5.05, 5.86 |
-| p95, seed 232, s | 8.18, 6.81, 6.96 | 7.12, 7.41, 7.92 |
-| CPU per run, seed 232, core-s | 2.56, 2.27, 2.17 | 2.29, 2.29, 2.45 |
-| Time that the vCPUs waited for the host, s | 80, 1, 1 | 1, 1, 5 |
-
-The medians of the p95 rose by 3% and 6%, within the range of 0.4.0. But a busy host widened that range in the first repeat.
-Without it, all three values of seed 232 lie above both of 0.4.0, so **a slowdown of about 7% is possible**. Its cause was
-not traced. The discarded warm-ups also had a busy host: 7.85 and 9.12 s for 0.4.0, and 5.17 and 9.85 s for 6db4ae3.
-
-## What to speed up
-
-Give the busiest site's main process less to do: the rounds take 7 times as long as alone, and only that process is
-always runnable. Its 4.4 core-s alone exceed the bound. The server's single process comes next, with 2.9 core-s. Faster
-solves would lower the bound, because the shards have half of the CPU time, but the shards wait for 87% of the burst.
+  computing where many threads queue at once.
+- **Not measured:** which lock or peer a sleeping thread waits for, and why threads queue while 38% of the CPU capacity is unused.
+  Sending is part of computing on loopback. Separate machines and more than 40 runs are not covered.
+- **Cost of sampling.** The p95 was 4.06 s with it, and 4.17 s in the same repeat without.
