@@ -5,6 +5,7 @@ import pytest
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
+from fedmatch.errors import InputError
 from fedmatch.lineages.overlap import read_overlap
 from fedmatch.synthetic.sites import describe_pair
 from fedmatch.synthetic.writer import write_site
@@ -218,8 +219,14 @@ def test_only_declared_progenitors_are_exempt_from_the_omitted_myeloid_cells(tis
     assert "myeloid" in rna.dataset.lineages.omitted
 
 
-@pytest.mark.parametrize("mixes_lineages", [False, True])
-def test_ambient_transcripts_do_not_stand_for_a_local_tumour(tissues, mixes_lineages):
+_REFUSED_IMAGE = pytest.mark.xfail(strict=True, raises=InputError, reason="its T cells are local at the partner")
+
+
+@pytest.mark.parametrize(
+    ("mixes_lineages", "accept_inconclusive"),
+    [pytest.param(False, False, marks=_REFUSED_IMAGE), (False, True), (True, False)],
+)
+def test_ambient_transcripts_do_not_stand_for_a_local_tumour(tissues, mixes_lineages, accept_inconclusive):
     protein = tissues.prepare_tissue("mibi_breast", "protein", TUMOUR, site_secret=b"1", mixes_lineages=mixes_lineages)
     rna = tissues.prepare_tissue(
         "mibi_dcis",
@@ -229,9 +236,8 @@ def test_ambient_transcripts_do_not_stand_for_a_local_tumour(tissues, mixes_line
         bytes([6]),
         mixes_lineages=mixes_lineages,
     )
-    errors = compute_partner_shares(
-        match_tissues(protein, rna), "protein", rna, ~np.isin(rna.labels, EPITHELIAL_LABELS)
-    )
+    run = match_tissues(protein, rna, accept_inconclusive=accept_inconclusive)
+    errors = compute_partner_shares(run, "protein", rna, ~np.isin(rna.labels, EPITHELIAL_LABELS))
     assert errors[protein.labels == "Tumour"].mean() < 0.1
 
 

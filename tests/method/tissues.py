@@ -69,12 +69,14 @@ def _select_cells(dataset, is_selected):
     return Selection(*select_cells(CellFilter("group", ("selected",)), column, dataset.metacell_count))
 
 
-def match_tissues(protein, rna, /, links=None, values=(("a",), ("b",)), is_region=False, **masks):
+def match_tissues(
+    protein, rna, /, links=None, values=(("a",), ("b",)), is_region=False, accept_inconclusive=False, **masks
+):
     """`masks` has, by side, the cells that a filter selects, and `values` the names under which the filters do so."""
     datasets = dict(zip(SIDES, (protein.dataset, rna.dataset), strict=True))
     links = resolve_links(protein.dataset.linkable_features, rna.dataset.linkable_features, links).links
     filters = {f"{side}_where": CellFilter("group", values[SIDES.index(side)], is_region) for side in masks}
-    spec = Spec("", "", links, Parameters(), **filters)
+    spec = Spec("", "", links, Parameters(accept_inconclusive=accept_inconclusive), **filters)
     selections = {side: _select_cells(datasets[side], mask) for side, mask in masks.items()}
     models = {side: SiteModel(datasets[side], side, spec, selection=selections.get(side)) for side in SIDES}
     return InProcessRun(models, *run_rounds(models, spec.parameters), {}, 0, spec)
