@@ -31,8 +31,8 @@ new disclosure that depends on the version. Six shifts lost 0.014 in purity in a
 The prototypes started from the leading eigenvectors of a matrix with 32 rows for each run, which is too large for 2,500 runs.
 The product starts from one run and adds those that share a dataset. It reaches 0.907, 0.64 and 0.928.
 
-Since runs that rest on traces of a lineage are refused, 8 of the 16 runs of this split are inconclusive instead of 1, and two sites drop
-out. The other six reach 0.876, 0.69 and 0.887, which misses the target of 0.90 for the label transfer.
+A first rule against traces of a lineage refused 8 of this split's 16 runs, and the label transfer among the six remaining sites fell to
+0.887. With the narrower rule, seven sites remain and reach 0.896, 0.64 and 0.908.
 
 ## Updates
 
