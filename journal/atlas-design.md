@@ -95,5 +95,10 @@ quadratic cost. But the runs alone, at 2 core-s each, take 8 minutes there. Thes
 | Each partner's agreement counted all other partners' votes again | One table of all votes |
 | At full size, the labels ended 3.2 s after the last run, because a site labelled its meta-cells at its first transfer | It does so when the atlas arrives |
 
+On 32 cores, with three servers and 24 shards, the 100 sites then took 190 s: 11 s for the submit, and 10 s after the last labels. With a
+site, a server and the client killed after 880 runs they took 207 s, with the same map and the same exports at the eight sites that were compared.
+An attempt to compare all 100 sites' exports ran out of time. A run cost 0.83 core-s at the sites, 0.19 at the servers and 0.17 at the shards,
+against 4.27, 0.25 and 0.20 in an atlas of 20 sites. That one was the installation's first, and its labels followed its runs by 18 s. Each was measured once.
+
 The alignment takes 8 ms for each run, at 49 as at 400 runs. A scheduling pass still visits every unfinished run, but is limited to about a
 tenth of the server's time.
