@@ -184,13 +184,6 @@ def test_a_filter_on_half_of_the_donors_leaves_the_partner_matched(request, tiss
     assert get_matched_share(run, "rna", find_cells(rna, "Epithelial", "Tumour")) > 0.9
 
 
-def test_a_quadrant_without_its_t_cells_leaves_those_of_the_partner_unmatched(tissues, breast):
-    protein, rna = breast
-    region = find_quadrant(protein, [False, False]) & (protein.labels != "T/NK")
-    run = match_tissues(protein, rna, tissues.read_links("mibi_breast"), protein=region)
-    assert get_matched_share(run, "rna", rna.labels == "T/NK") < 0.1
-
-
 UNLABELLED_T_CELLS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a false declaration: the region keeps 1,315 unlabelled T cells"
 )
@@ -199,14 +192,22 @@ REGION_AS_TYPES = pytest.mark.xfail(
 )
 
 
+@pytest.fixture(scope="module")
+def quadrant_runs(tissues, breast):
+    """By `is_region`, the runs of a quadrant without its T cells. Release 0.4.0 met both limits in one run."""
+    region = find_quadrant(breast[0], [False, False]) & (breast[0].labels != "T/NK")
+    links = tissues.read_links("mibi_breast")
+    return {flag: match_tissues(*breast, links, is_region=flag, protein=region) for flag in (False, True)}
+
+
+@pytest.mark.parametrize("is_region", [False, True])
+def test_a_quadrant_without_its_t_cells_leaves_those_of_the_partner_unmatched(breast, quadrant_runs, is_region):
+    assert get_matched_share(quadrant_runs[is_region], "rna", breast[1].labels == "T/NK") < 0.1
+
+
 @pytest.mark.parametrize("is_region", [pytest.param(False, marks=REGION_AS_TYPES), True])
-def test_a_quadrant_without_its_t_cells_leaves_only_those_of_the_partner_unmatched(tissues, breast, is_region):
-    """Release 0.4.0 met both limits in one run."""
-    protein, rna = breast
-    region = find_quadrant(protein, [False, False]) & (protein.labels != "T/NK")
-    run = match_tissues(protein, rna, tissues.read_links("mibi_breast"), is_region=is_region, protein=region)
-    assert get_matched_share(run, "rna", rna.labels == "T/NK") < 0.1
-    assert get_matched_share(run, "rna", rna.labels == "Tumour") > 0.9
+def test_a_quadrant_without_its_t_cells_leaves_the_tumour_of_the_partner_matched(breast, quadrant_runs, is_region):
+    assert get_matched_share(quadrant_runs[is_region], "rna", breast[1].labels == "Tumour") > 0.9
 
 
 @pytest.mark.parametrize("is_region", [False, pytest.param(True, marks=UNLABELLED_T_CELLS)])
@@ -277,10 +278,15 @@ def test_a_filter_on_all_other_lineages_leaves_the_myeloid_cells_of_the_partner_
     assert get_matched_share(run, "rna", find_cells(rna, "Mono", "Mph", "Neutro", "DC", "pDC")) < 0.4
 
 
-def test_a_filter_on_myeloid_cells_finds_the_unknown_ones_of_the_partner(tissues, spleen):
-    protein, rna = spleen
+@pytest.fixture(scope="module")
+def myeloid_run(tissues, spleen):
+    """The run with a filter on the protein site's myeloid cells, and the masks of both sites' myeloid cells."""
     is_myeloid = [find_cells(tissue, "Mono", "Mph", "Neutro", "DC", "pDC") for tissue in spleen]
-    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=is_myeloid[0])
+    return match_tissues(*spleen, tissues.read_links(SPLEEN), protein=is_myeloid[0]), is_myeloid
+
+
+def test_a_filter_on_myeloid_cells_finds_the_unknown_ones_of_the_partner(spleen, myeloid_run):
+    (protein, rna), (run, is_myeloid) = spleen, myeloid_run
     # A pDC whose own markers rule out the myeloid lineage stays unmatched.
     is_permitted = is_myeloid[0] & (protein.dataset.cell_lineage_masks & encode_lineages(["myeloid"]) > 0)
     assert compute_partner_shares(run, "protein", rna, is_myeloid[1])[is_permitted].mean() > 0.85
@@ -288,13 +294,15 @@ def test_a_filter_on_myeloid_cells_finds_the_unknown_ones_of_the_partner(tissues
     assert get_matched_share(run, "protein", is_permitted & (protein.labels == "pDC")) > 0.9
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the share varies around the limit, which 0.4.0 met")
+def test_a_filter_on_myeloid_cells_finds_myeloid_partners_for_most_of_them(spleen, myeloid_run):
+    run, is_myeloid = myeloid_run
+    assert compute_partner_shares(run, "protein", spleen[1], is_myeloid[1])[is_myeloid[0]].mean() > 0.85
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the markers of some pDCs rule out the myeloid lineage")
-def test_a_filter_on_myeloid_cells_finds_partners_for_those_with_any_lineage_call(tissues, spleen):
-    """Release 0.4.0 met the first limit, around which the share now varies with the seed."""
-    protein, rna = spleen
-    is_myeloid = [find_cells(tissue, "Mono", "Mph", "Neutro", "DC", "pDC") for tissue in spleen]
-    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=is_myeloid[0])
-    assert compute_partner_shares(run, "protein", rna, is_myeloid[1])[is_myeloid[0]].mean() > 0.85
+def test_a_filter_on_myeloid_cells_finds_partners_for_those_with_any_lineage_call(spleen, myeloid_run):
+    protein, (run, is_myeloid) = spleen[0], myeloid_run
     is_ruled_out = is_myeloid[0] & (protein.dataset.cell_lineage_masks & encode_lineages(["myeloid"]) == 0)
     assert get_matched_share(run, "protein", is_ruled_out) > 0.5
 
