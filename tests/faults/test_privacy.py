@@ -1,6 +1,7 @@
 """Plants recognisable names and values at both sites, runs a job, and searches everything outside the sites."""
 
 import json
+from contextlib import contextmanager
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -25,20 +26,23 @@ from tests.faults.checks.privacy import MAX_TOTAL_COUNT
 from tests.faults.cluster import RecordedCluster
 
 SITES = ("protein-1", "rna-1")
+COORDINATORS = ("server-1", "shard-1")
 CELL_COUNT = 10_000
 FLOOR = 10
 PLANTED_FEATURE_COUNT = 10
 PLANTED_TEXT = "Zq7Planted"
 PLANTED_VALUES = (7_654_321, 8_765_437, 9_876_553)
+CONTROL_VALUES = (7_456_123, 8_567_347, 9_678_355)
+SHORT_ENCODINGS = {"<f4", "<i4", ">i4", "decimal"}
 
 
-def write_planted_source(site, path):
+def write_planted_source(site, path, planted_values):
     """Write cells sorted by type, so that input order, and with it any order derived from it, is recognisable."""
     write_site(site, path, thread_count=2)
     cells = anndata.read_h5ad(path)
     cells = cells[np.argsort(cells.obs["label"].cat.codes.to_numpy(), kind="stable")]
     values = scipy.sparse.lil_array(cells.X, dtype=np.float32) if site.side == "rna" else np.array(cells.X, np.float32)
-    for index, value in enumerate(PLANTED_VALUES):
+    for index, value in enumerate(planted_values):
         values[[index * 1000], :PLANTED_FEATURE_COUNT] = value
     annotations = pd.DataFrame(
         {name: pd.Categorical([f"{PLANTED_TEXT}-{value}" for value in cells.obs[name]]) for name in ("donor", "label")},
@@ -48,10 +52,11 @@ def write_planted_source(site, path):
     anndata.AnnData(values.tocsr() if site.side == "rna" else values, annotations, features).write_h5ad(path)
 
 
-def list_planted_patterns():
-    encoded = [np.array(value, data_type).tobytes() for value in PLANTED_VALUES for data_type in ("<f4", "<f8", ">f8")]
-    encoded += [np.array(value, data_type).tobytes() for value in PLANTED_VALUES for data_type in ("<i4", ">i4")]
-    return [PLANTED_TEXT.encode(), *encoded, *(str(value).encode() for value in PLANTED_VALUES)]
+def list_planted_patterns(planted_values):
+    """Return the encoding of each pattern."""
+    data_types = "<f4", "<f8", ">f8", "<i4", ">i4"
+    patterns = {np.array(value, name).tobytes(): name for value in planted_values for name in data_types}
+    return patterns | {str(value).encode(): "decimal" for value in planted_values} | {PLANTED_TEXT.encode(): "text"}
 
 
 def read_payloads(node):
@@ -74,22 +79,19 @@ def read_files(nodes):
     return {path: path.read_bytes() for node in nodes for path in node.directory.rglob("*") if path.is_file()}
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("privacy")
+@contextmanager
+def start_planted_cluster(directory, planted_values, secret):
     with RecordedCluster(directory, SITES, 1, 1, records_payloads=True) as cluster:
         for name, site in describe_sites([CELL_COUNT] * 2, seed=1).items():
             path = directory / f"{PLANTED_TEXT}-{name}.h5ad"
-            write_planted_source(site, path)
-            # The arrays hold a 4-byte pattern by chance for 0.7% of all secrets. A fixed one makes them repeatable.
-            create_secret_store(load_layout(cluster.nodes[name].directory)).write_file("site", _Secret(bytes(32)))
+            write_planted_source(site, path, planted_values)
+            create_secret_store(load_layout(cluster.nodes[name].directory)).write_file("site", _Secret(secret))
             cluster.prepare_site(name, site.side, path, donor_column="donor")
         cluster.start_processes()
         yield cluster
 
 
-@pytest.fixture(scope="module")
-def runs(cluster):
+def execute_runs(cluster):
     """Two finished runs, a release of the planted genes, and two refused runs, so that errors are sent too."""
     client = cluster.client
     plans = [client.plan_run(*SITES, seed=seed) for seed in range(4)]
@@ -119,8 +121,19 @@ def runs(cluster):
 
 
 @pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with start_planted_cluster(tmp_path_factory.mktemp("privacy"), PLANTED_VALUES, bytes(32)) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def runs(cluster):
+    return execute_runs(cluster)
+
+
+@pytest.fixture(scope="module")
 def coordinator_files(cluster, runs):
-    files = read_files([cluster.nodes["server-1"], cluster.nodes["shard-1"]])
+    files = read_files(map(cluster.nodes.get, COORDINATORS))
     assert any(runs.refused[0].run_id.encode() in content for content in files.values())
     return files
 
@@ -137,27 +150,38 @@ def find_patterns(patterns, contents):
     return {pattern for content in contents for pattern in patterns if pattern in content}
 
 
-def describe_matches(patterns, payloads):
-    """Return the message type and the surrounding bytes of each match, which distinguish a leak from a coincidence."""
-    return [
-        (msgspec.msgpack.decode(payload).get("type"), pattern.hex(), payload[max(offset - 32, 0) : offset + 32].hex())
-        for payload in payloads
-        for pattern in patterns
-        if (offset := payload.find(pattern)) >= 0
-    ]
-
-
-def test_planted_names_and_values_are_in_no_message_and_no_coordinator_file(cluster, coordinator_files):
-    patterns = list_planted_patterns()
+def find_planted_encodings(cluster, planted_values):
+    """Return the encodings in which a planted name or value is outside the sites, with the node and nearby bytes."""
+    patterns = list_planted_patterns(planted_values)
     for name in SITES:
         source = get_source_path(cluster, name).read_bytes()
-        assert len(find_patterns(patterns, [source])) > len(PLANTED_VALUES)
-    payloads = {name: read_payloads(node) for name, node in cluster.nodes.items()}
-    assert min(map(len, payloads.values())) > 4
-    assert describe_matches([b"Solved"], payloads["shard-1"])
-    matches = {name: describe_matches(patterns, sent) for name, sent in payloads.items()}
-    assert not any(matches.values()), json.dumps(matches)
-    assert not find_patterns(patterns, coordinator_files.values())
+        assert len(find_patterns(patterns, [source])) > len(planted_values)
+    contents = {name: read_payloads(node) for name, node in cluster.nodes.items()}
+    assert min(map(len, contents.values())) > 4
+    assert find_patterns([b"Solved"], contents["shard-1"])
+    for name in COORDINATORS:
+        contents[name] += read_files([cluster.nodes[name]]).values()
+    return {
+        encoding: (name, content[max(offset - 32, 0) : offset + 32].hex())
+        for name in contents
+        for content in contents[name]
+        for pattern, encoding in patterns.items()
+        if (offset := content.find(pattern)) >= 0
+    }
+
+
+def test_planted_names_and_values_are_in_no_message_and_no_coordinator_file(cluster, coordinator_files, tmp_path):
+    """Arrays, digests and ciphertexts hold a short pattern by chance in about 1% of all experiments.
+
+    A leak recurs in the same encoding with other values and another secret, and a coincidence does not.
+    """
+    matches = find_planted_encodings(cluster, PLANTED_VALUES)
+    assert matches.keys() <= SHORT_ENCODINGS, matches
+    if matches:
+        with start_planted_cluster(tmp_path, CONTROL_VALUES, bytes([1]) * 32) as control:
+            execute_runs(control)
+            control_matches = find_planted_encodings(control, CONTROL_VALUES)
+        assert control_matches.keys() <= SHORT_ENCODINGS - matches.keys(), (matches, control_matches)
 
 
 @pytest.mark.parametrize("name", SITES)
