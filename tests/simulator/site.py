@@ -15,7 +15,7 @@ from fedmatch.site.daemon.outbox import Outbox
 from fedmatch.site.daemon.permissions import Permissions
 from fedmatch.site.daemon.runs import RunQueue
 from fedmatch.site.daemon.site_state import SiteState
-from fedmatch.site.state.log_segments import CheckpointEntry, LogSegments, RecordEntry
+from fedmatch.site.state.log_segments import CheckpointEntry, LogSegments, RecordEntry, iterate_frames
 from fedmatch.storage.files import _DIRECTORY_LOCK
 from tests.simulator.disk import Inode, MemoryPath
 from tests.simulator.inline_loop import InlineLoop
@@ -121,10 +121,16 @@ class Site(Node):
         self._loop.run_until_complete(self._create_host())
         self._check_recovered_records()
         self._loop.run_until_complete(self.host.recover_state())
-        if self._log_files.list_names():  # An entry that was never committed can have one copy.
-            self._damaged_disks.update(_DISKS)
+        self._damaged_disks.update(self._list_disks_with_incomplete_log())
         for checker in self.simulation.checkers.values():
             checker.check_durability(self)
+
+    def _list_disks_with_incomplete_log(self):
+        """A crash can leave one copy of an uncommitted entry, which stays in the log while a disk is full."""
+        for name in self._log_files.list_names():
+            copies = (path.read_bytes() if path.exists() else b"" for path in self._log_files.get_paths(name))
+            offsets = [{f.body_offset for f in iterate_frames(name, data) if f.decode_entry()} for data in copies]
+            yield from (disk for disk, own in zip(_DISKS, offsets, strict=True) if own != set().union(*offsets))
 
     async def _create_host(self):
         state = _ObservedState(self)
