@@ -9,12 +9,13 @@ from tests.simulator.runner import simulate_seeds, trace_seed
 from tests.simulator.schedule import FAULTS, MESSAGE_FAULTS
 
 SEED_COUNT, BATCH_SIZE = 5000, 1000
+FIRST_SEEDS = range(0, SEED_COUNT, BATCH_SIZE)
+"""Three files share the batches, because pytest runs each file on one core."""
 SECOND_OUTCOME_SEEDS = {4259}
 """In each, both sites and every server lose their copies of a run's outcome."""
 
 
-@pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, BATCH_SIZE))
-def test_promises_hold_under_random_faults(first_seed):
+def check_seed_batch(first_seed):
     seeds = range(first_seed, first_seed + BATCH_SIZE)
     summary = simulate_seeds(seeds, max_failure_count=1)
     for seed in summary.failures:
@@ -22,6 +23,11 @@ def test_promises_hold_under_random_faults(first_seed):
     assert set(summary.faults) == {*MESSAGE_FAULTS, *(fault.__name__ for fault in FAULTS), "crash at a write"}
     assert all(summary.totals[state] >= 20 for state in ("succeeded", "failed", "refused", "cancelled"))
     assert summary.totals["second_outcomes"] <= len(SECOND_OUTCOME_SEEDS.intersection(seeds))
+
+
+@pytest.mark.parametrize("first_seed", FIRST_SEEDS[0::3])
+def test_promises_hold_under_random_faults(first_seed):
+    check_seed_batch(first_seed)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no ledger has a copy of the first outcome")
