@@ -33,11 +33,11 @@ _SERVICES = {"server": serve_server, "site": serve_site, "shard": serve_shard}
 
 
 class Consortium:
-    def __init__(self, directory, seed, server_count, shard_count, trace):
+    def __init__(self, directory, seed, server_count, shard_count, trace, sites):
         self.directory, self.processes, self.databases, self._trace = directory, {}, [], trace
         nodes = [Node(f"server-{number}", "server", "host.invalid", number) for number in range(1, server_count + 1)]
         nodes += [Node(f"shard-{number}", "shard", "host.invalid") for number in range(1, shard_count + 1)]
-        nodes += [Node(name, "site", "host.invalid") for name in SITES]
+        nodes += [Node(name, "site", "host.invalid") for name in sites]
         create_nodes(directory, nodes, NodeConfig(thread_count=1))
         self._nodes = nodes
         self.identities = {node.name: Identity(node.name, node.role) for node in nodes}
@@ -162,7 +162,7 @@ class Consortium:
             return ledger.read_record(run_id)
 
 
-def simulate_consortium(scenario, seed, server_count, trace=None, shard_count=3):
+def simulate_consortium(scenario, seed, server_count, trace=None, shard_count=3, sites=SITES, loop_type=VirtualLoop):
     """Return the result of `await scenario(consortium)`. An exception in any service or handler is raised too."""
     errors = []
 
@@ -176,8 +176,8 @@ def simulate_consortium(scenario, seed, server_count, trace=None, shard_count=3)
                 consortium.kill_node(name)
             await asyncio.sleep(1)
 
-    with tempfile.TemporaryDirectory(prefix="fedmatch-") as directory, closing(VirtualLoop()) as loop:
-        consortium = Consortium(Path(directory), seed, server_count, shard_count, [] if trace is None else trace)
+    with tempfile.TemporaryDirectory(prefix="fedmatch-") as directory, closing(loop_type()) as loop:
+        consortium = Consortium(Path(directory), seed, server_count, shard_count, [] if trace is None else trace, sites)
         loop.set_exception_handler(lambda _, context: "handle" in context and errors.append(context["exception"]))
         with patch_environment(seed, loop, consortium.network) as consortium.databases:
             try:

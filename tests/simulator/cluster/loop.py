@@ -39,7 +39,7 @@ class Process:
             task.cancel()
 
 
-class _ReadyQueue(deque):
+class ReadyQueue(deque):
     def append(self, handle):
         process = handle._context.get(CURRENT_PROCESS)
         is_suspended = process and process.is_running and process.deferred_calls is not None
@@ -50,7 +50,7 @@ class VirtualLoop(asyncio.BaseEventLoop):
     def __init__(self):
         super().__init__()
         self._seconds, self._timer_numbers = 0.0, itertools.count()
-        self._ready = _ReadyQueue()
+        self._ready = ReadyQueue()
         self._selector = SimpleNamespace(select=self._advance_clock)
 
     def _advance_clock(self, timeout_seconds):
