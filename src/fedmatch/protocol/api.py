@@ -48,7 +48,7 @@ class SubmitRun(Message, frozen=True):
 
 
 class GetLoad(Message, frozen=True):
-    """The reply is the number of unfinished runs that the server owns."""
+    """The reply is the number of unfinished runs that the server owns. One whose ledger is slow refuses."""
 
 
 class CommandRun(Message, frozen=True):

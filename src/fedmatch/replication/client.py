@@ -30,7 +30,6 @@ from fedmatch.transport.servers import ServerPool, combine_errors
 
 _Reply = TypeVar("_Reply")
 _Parameters = ParamSpec("_Parameters")
-_PROBE_SECONDS = 1.0
 _MAX_OWNER_COUNT = 1 << 16
 _RECORD_ATTEMPT_COUNT = 4
 """A run can gain a cancellation, an outcome or a notice between the requests for its status and its record."""
@@ -83,9 +82,6 @@ class QuorumClient(ServerPool):
         else:
             self._owners.clear()
 
-    def _probe_loads(self, servers: Iterable[str]) -> dict[str, int]:
-        return self.broadcast_request(servers, api.GetLoad(), int, timeout_seconds=_PROBE_SECONDS)[0]
-
     def _list_holders(self, run_id: str, replies: Mapping[str, api.StatusReply]) -> Group:
         return self.members.placement.get_holders(run_id).union(*(reply.holders for reply in replies.values()))
 
@@ -136,7 +132,7 @@ class QuorumClient(ServerPool):
             )
             return combine_errors([*(UnavailableError(cause) for cause in causes if cause), *errors])
         if all(map(self.is_avoided, holders)):  # If they have all been removed, any other server says so.
-            self._probe_loads([name for name in self._shuffle_servers() if name not in holders][:COPY_COUNT])
+            self.read_loads([name for name in self._shuffle_servers() if name not in holders][:COPY_COUNT])
         if isinstance(combine_errors(errors), NotFoundError):
             try:
                 self._check_membership(run_id)
@@ -267,7 +263,7 @@ class QuorumClient(ServerPool):
     ) -> dict[str, api.StatusReply]:
         replies, errors, servers = dict[str, api.StatusReply](), list[FedmatchError](), self._rank_holders(run_id)
         if isinstance(request, api.SubmitRun) and self.members.placement.is_partitioned:
-            loads = self._probe_loads([server for server in servers if not self.is_avoided(server)])
+            loads = self.read_loads(server for server in servers if not self.is_avoided(server))
             servers.sort(key=lambda server: (server not in loads, loads.get(server, 0)))
             request = replace(request, loads=loads)
         requests = ((server, request) for server in servers)  # Lazy: the loop changes `request`.

@@ -77,5 +77,7 @@ class ResearcherApi:
                 return await self._lists.find_sites(researcher, request.names)
             case api.GetOverview():
                 return self._lists.get_overview(researcher)
+            case api.GetLoad() if self._scheduler.runs.worker.is_slow:
+                raise UnavailableError(f"the ledger of server {self._scheduler.name} is slow")
             case api.GetLoad():
                 return self._scheduler.balancer.count_owned_runs()[self._scheduler.name]

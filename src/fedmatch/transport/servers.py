@@ -3,7 +3,7 @@
 import math
 import ssl
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -22,6 +22,7 @@ from fedmatch.protocol.releases import is_unknown_kind_error
 from fedmatch.transport.config import ServerAddress, load_node_config
 from fedmatch.transport.https import ServerEndpoint
 from fedmatch.transport.membership import MembershipStore
+from fedmatch.transport.probes import PROBE_INTERVAL_SECONDS, ServerProbes
 from fedmatch.transport.race import Race
 
 _Reply = TypeVar("_Reply")
@@ -32,6 +33,9 @@ _MIN_OVERDUE_SECONDS, _OVERDUE_FACTOR = 0.5, 3.0
 """A request is overdue after this time, or this multiple of the usual latency if that is longer."""
 _LATENCY_WEIGHT = 0.25
 """Of the last reply in the usual latency."""
+_CHECK_SECONDS = 0.25
+"""The interval at which a long poll checks its server's probes."""
+_LOAD_SECONDS, _MIN_STRAGGLER_SECONDS = 1.0, 0.05
 _MAX_THREAD_COUNT = 64
 _ERROR_TYPES: dict[int, type[FedmatchError]] = {404: NotFoundError, api.HIDDEN_STATUS_CODE: PolicyError}
 
@@ -62,6 +66,7 @@ class ServerPool:
         self._other_addresses: dict[str, ServerAddress] = {}
         self._failure_times: dict[str, float] = {}
         self._latency_seconds = 0.0
+        self._probes = ServerProbes(lambda server: self.post_request(server, api.GetLoad(), int))
         self._revocation_digests: dict[str, str] = {}
         """That of each server whose lists this node has adopted. The node may know of further revocations."""
 
@@ -150,18 +155,25 @@ class ServerPool:
         """Yield the servers' replies as they arrive, add the `tolerated_errors` to `errors`, and raise any other.
 
         After the first `first_count`, the next of `requests` is taken once the earlier ones have ended or are overdue,
-        so a slow server costs little more than a dead one. The overdue ones are awaited unless `is_sufficient()`.
+        so a slow server costs little more than a dead one. A long poll is also overdue once its server's probe is.
+        The overdue ones are awaited unless `is_sufficient()`.
         """
         race, requests = Race[_Reply](is_concurrent=len(self.names) > 1), iter(requests)
-        overdue_seconds = wait_seconds + max(_MIN_OVERDUE_SECONDS, _OVERDUE_FACTOR * self._latency_seconds)
+        overdue_seconds = max(_MIN_OVERDUE_SECONDS, _OVERDUE_FACTOR * self._latency_seconds)
         common_seconds, count = 0.0, first_count
         """What another server has needed too, for example because it has waited for the same site."""
+        due_times: dict[str, float] = {}
         try:
             while True:
-                due_time = max(race.start_times.values(), default=-math.inf) + overdue_seconds
-                ended = race.take_result(due_time + common_seconds)
+                end_time = max(map(due_times.__getitem__, race.start_times), default=-math.inf) + common_seconds
+                is_polling = wait_seconds > 0 and (check_time := time.monotonic() + _CHECK_SECONDS) < end_time
+                ended = race.take_result(check_time if is_polling else end_time)
+                if not ended and is_polling:
+                    due_times |= dict.fromkeys(self._list_failing_servers(race.start_times, overdue_seconds), -math.inf)
+                    continue
                 if not ended and (started := list(islice(requests, count))):
                     for server, request in started:
+                        due_times[server] = time.monotonic() + wait_seconds + overdue_seconds
                         race.start_call(server, partial(self.post_request, server, request, reply_type, wait_seconds))
                     count = 1
                     continue
@@ -179,8 +191,27 @@ class ServerPool:
                     yield server, result
         finally:
             now = time.monotonic()
-            overdue = [server for server, start_time in race.start_times.items() if now >= start_time + overdue_seconds]
-            self._failure_times |= dict.fromkeys(overdue, now)
+            self._failure_times |= {server: now for server in race.start_times if now >= due_times[server]}
+
+    def _list_failing_servers(self, start_times: Mapping[str, float], overdue_seconds: float) -> list[str]:
+        """Return the servers of long polls whose probe is overdue. A poll that ends soon needs no probe."""
+        min_time = time.monotonic() - PROBE_INTERVAL_SECONDS
+        servers = (name for name, start_time in start_times.items() if start_time <= min_time or self.is_avoided(name))
+        return [server for server in servers if self._probes.check_server(server) >= overdue_seconds]
+
+    def read_loads(self, servers: Iterable[str]) -> dict[str, int]:
+        """Return the replies to `GetLoad`. A server that needs twice as long as the first to reply is left out."""
+        race, loads, end_time = Race[int](is_concurrent=True), dict[str, int](), time.monotonic() + _LOAD_SECONDS
+        for server in servers:
+            race.start_call(server, partial(self.post_request, server, api.GetLoad(), int))
+        while ended := race.take_result(end_time):
+            server, result, seconds = ended
+            if isinstance(result, int):
+                loads[server] = result
+                end_time = min(end_time, time.monotonic() + max(seconds, self._latency_seconds, _MIN_STRAGGLER_SECONDS))
+            elif not isinstance(result, FedmatchError):
+                raise result
+        return loads
 
     def broadcast_request(
         self,

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from fedmatch.protocol import api
+from fedmatch.protocol.placement import Placement
 from fedmatch.replication.ledger import Ledger
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.loop import CURRENT_PROCESS
@@ -66,12 +67,53 @@ def test_runs_avoid_a_server_that_hangs_as_they_arrive(server):
         await asyncio.sleep(1)
         consortium.processes[server].suspend()
         with scenario.separate_nodes([server], consortium.list_names("site", "shard")):  # Its heartbeats end.
-            await time_burst(scenario, "hung")  # A client that waits at the hung owner learns of the end later.
-            statuses = await scenario.call_client("list_runs")
-            assert max(status.run_seconds for status in statuses) < healthy_seconds + 1.25
+            assert await time_burst(scenario, "hung") < healthy_seconds + 1.25
         consortium.processes[server].resume()
 
     simulate_scenario(compare_bursts)
+
+
+@pytest.mark.parametrize("server", SERVERS)
+def test_runs_leave_a_server_that_hangs_while_it_drives_them(server):
+    async def compare_bursts(scenario):
+        use_short_delays(scenario)
+        consortium, healthy_seconds = scenario.consortium, await time_burst(scenario, "healthy")
+        burst = asyncio.create_task(time_burst(scenario, "hung"))
+        await asyncio.sleep(healthy_seconds / 3)
+        consortium.processes[server].suspend()
+        with scenario.separate_nodes([server], consortium.list_names("site", "shard")):
+            assert await burst < healthy_seconds + 2
+        consortium.processes[server].resume()
+
+    simulate_scenario(compare_bursts)
+
+
+@pytest.mark.parametrize("server", SERVERS)
+def test_client_leaves_an_owner_whose_writes_become_slow(slow_servers, server):
+    async def compare_bursts(scenario):
+        use_short_delays(scenario)
+        healthy_seconds = await time_burst(scenario, "healthy")
+        burst = asyncio.create_task(time_burst(scenario, "slow"))
+        await asyncio.sleep(healthy_seconds / 3)
+        slow_servers.add(server)
+        assert await burst < healthy_seconds + 1.25
+
+    simulate_scenario(compare_bursts)
+
+
+def test_submit_does_not_wait_for_the_load_of_a_hung_server():
+    async def time_submit(scenario):
+        use_short_delays(scenario)
+        consortium = scenario.consortium
+        plan = consortium.create_plan("new", SITES[1], 2)
+        server = min(Placement(consortium.list_names("server")).get_holders(plan.run_id))
+        consortium.processes[server].suspend()
+        start_time = time.monotonic()
+        await scenario.call_client("submit_plan", plan)
+        assert time.monotonic() < start_time + 0.25
+        consortium.processes[server].resume()
+
+    simulate_scenario(time_submit, server_count=6)
 
 
 def test_runs_end_if_every_server_is_slow(slow_servers):

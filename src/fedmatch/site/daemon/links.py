@@ -67,6 +67,8 @@ class ServerLink:
     sent_status: messages.SiteStatus | None = None
     status_due_time: float | None = None
     probe_time: float = -math.inf
+    driven_run_ids: set[str] = field(default_factory=set)
+    """The runs that the server has opened and not closed."""
 
     @property
     def name(self) -> str:
@@ -106,7 +108,7 @@ class ServerLinks:
         self._layout, self._host, self._handle_request = layout, host, handle_request
         self._on_restrictions, self._on_disconnect, self._on_change = on_restrictions, on_disconnect, on_change
         self._members = MembershipStore(layout.directory, layout.config)
-        self._is_membership_changed = asyncio.Event()
+        self._is_membership_changed, self._has_opened_run = asyncio.Event(), asyncio.Event()
         self._needed_servers: set[str] = set()
         """Those of the site's unfinished runs and replays. Only their failure has to be noticed quickly."""
         self._announced_run_ids: set[str] = set()
@@ -132,6 +134,7 @@ class ServerLinks:
         )
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._follow_runs())
+            tasks.create_task(self._probe_drivers())
             while True:
                 self._is_membership_changed.clear()
                 addresses = self._members.addresses
@@ -196,6 +199,19 @@ class ServerLinks:
             link.probe_time = now
             link.connection.probe_peer()
             asyncio.get_running_loop().call_later(1.05 * _SLOW_PROBE_SECONDS, self._on_change)
+
+    async def _probe_drivers(self) -> None:
+        """The runs of a server that hangs or loses power move to another one before its link times out."""
+        while True:
+            await self._has_opened_run.wait()
+            await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
+            links = [link for link in self.links.values() if link.driven_run_ids]
+            if not (links and len(self._members.addresses) > 1):
+                self._has_opened_run.clear()
+                continue
+            for link in links:
+                if link.connection.silence_seconds > _PROBE_INTERVAL_SECONDS:
+                    self._probe_server(link)
 
     def _send_status(self, link: ServerLink, status: messages.SiteStatus) -> None:
         """A server that has no run of this site learns late of changes that concern only other servers."""
@@ -324,8 +340,16 @@ class ServerLinks:
             case messages.Pull():
                 return self._host.outbox.authorize_control_message(await self._read_page(link, message.cursor))
             case _:
+                self._follow_driven_runs(link, message)
                 return await self._handle_request(link, message)
         return None
+
+    def _follow_driven_runs(self, link: ServerLink, message: messages.ServerToSite) -> None:
+        if isinstance(message, messages.Open):
+            link.driven_run_ids.add(message.record.run_id)
+            self._has_opened_run.set()
+        elif isinstance(message, messages.Close):
+            link.driven_run_ids.discard(message.run_id)
 
     async def _update_status(self, link: ServerLink, status: messages.ServerStatus) -> None:
         link.server_status, membership = status, self._members.membership
