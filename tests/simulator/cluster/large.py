@@ -9,6 +9,7 @@ import asyncio
 import gc
 import json
 import random
+import sys
 import time
 from functools import partial
 from unittest.mock import patch
@@ -16,20 +17,20 @@ from unittest.mock import patch
 import numpy as np
 import psutil
 
-from benchmarks.load import draw_site_pairs
 from fedmatch.client import RunPlan, create_nonce
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol.records import RunRequest, compute_run_id
 from fedmatch.protocol.spec import SIDES
 from fedmatch.server.sites import SiteRegistry
 from tests.simulator.cluster.consortium import simulate_consortium
-from tests.simulator.cluster.network import MemoryConnection
+from tests.simulator.cluster.network import MemoryConnection, Network
 from tests.simulator.cluster.one_core_loop import Core, OneCoreLoop
 from tests.simulator.method import compute_reference, create_spec
 
 _HANDSHAKE_SECONDS, _MESSAGE_SECONDS = 0.002, 0.00005
 """At each end, for TLS and the WebSocket."""
 _ROLES = "site", "server"
+_ACCEPT_POLL_SECONDS = 0.05
 _RUN_SEED = 2
 _RUN_TIMEOUT_SECONDS = 20
 _INTERVAL_SECONDS = 5
@@ -53,6 +54,11 @@ def charge_transport():
         connection._loop.call_soon(receive, connection, *arguments, context=connection._process.context.copy())
 
     return patch.multiple(MemoryConnection, __init__=create_with_handshake, _receive=receive_in_process)
+
+
+async def wait_for_busy_server(network, connection):
+    while connection.remote is connection:
+        await asyncio.sleep(_ACCEPT_POLL_SECONDS)
 
 
 class Meter:
@@ -91,7 +97,9 @@ async def wait_until_ready(consortium, registries):
     while len(registries) < server_count or not all(
         registry.get_status(site) and not registry.describe_catch_up(site) for registry in registries for site in sites
     ):
-        await asyncio.sleep(0.5)
+        await asyncio.sleep(1)
+        link_count, messages = sum(len(registry.links) for registry in registries), consortium.network.message_counts
+        print(f"{time.monotonic():.0f} s: {link_count} links, {dict(messages)}", file=sys.stderr)
 
 
 def execute_run(consortium, name, pair):
@@ -114,9 +122,9 @@ def execute_run(consortium, name, pair):
 async def submit_runs(consortium, arguments, phase):
     """Return the task of each run that arrives in one interval."""
     sites, count = consortium.list_names("site"), round(arguments.runs_per_minute * _INTERVAL_SECONDS / 60)
-    tasks, seed = [], random.getrandbits(32)
-    for index, pair in enumerate(draw_site_pairs(sites[0::2], sites[1::2], count, seed, arguments.exponent)):
-        name = f"client-{phase}-{index}"
+    tasks, weights = [], [rank**-arguments.exponent for rank in range(1, len(sites) // 2 + 1)]
+    for index in range(count):
+        name, pair = f"client-{phase}-{index}", tuple(random.choices(sites[side::2], weights)[0] for side in (0, 1))
         tasks.append(consortium.start_researcher(name, execute_run, consortium, name, pair))
         await asyncio.sleep(_INTERVAL_SECONDS / count)
     return tasks
@@ -167,7 +175,11 @@ def simulate_large_consortium(arguments):
         create_registry(registry, *values)
         registries.append(registry)
 
-    with charge_transport(), patch.object(SiteRegistry, "__init__", record_registry):
+    with (
+        charge_transport(),
+        patch.object(Network, "wait_for_accept", wait_for_busy_server),
+        patch.object(SiteRegistry, "__init__", record_registry),
+    ):
         scenario = partial(measure_consortium, arguments, registries)
         options = {"shard_count": arguments.shards, "sites": sites, "loop_type": OneCoreLoop}
         return simulate_consortium(scenario, arguments.seed, arguments.servers, **options)

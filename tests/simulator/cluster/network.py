@@ -202,6 +202,9 @@ class Network:
         local.remote.check_route()
         return local
 
+    async def wait_for_accept(self, connection):
+        await asyncio.sleep(0)
+
     @asynccontextmanager
     async def dial(self, directory, url, expected, options, proxy=None):
         connection = MemoryConnection(self, CURRENT_PROCESS.get(), expected, options)
@@ -209,7 +212,7 @@ class Network:
         try:
             async with _limit_time(expected.name, options.timeout_seconds):
                 await self._start_request(expected.name, url, connection=connection)
-            await asyncio.sleep(0)  # The server accepts.
+                await self.wait_for_accept(connection)
             if connection.remote is connection:
                 raise UnavailableError(f"cannot reach {expected}: connection reset")
             yield connection
