@@ -103,6 +103,7 @@ def complete_run(cluster):
 
 def test_only_older_runs_wait_if_both_sites_restart_with_one_server_down(cluster):
     complete_run(cluster)
+    run_count = len(cluster.client.list_runs())
     old_plan = cluster.client.plan_run(*SIDES)
     kill_nodes(cluster, "server-1", "rna")
     start_nodes(cluster, "rna")
@@ -119,7 +120,7 @@ def test_only_older_runs_wait_if_both_sites_restart_with_one_server_down(cluster
     assert cluster.wait_for_end(run_id).state == "succeeded"
     kill_nodes(cluster, "server-1", "server-2")
     complete_run(cluster)
-    assert len(cluster.client.list_runs()) == 5
+    assert len(cluster.client.list_runs()) == run_count + 4
 
 
 def test_cancellation_is_confirmed_only_if_no_server_can_complete_the_run(cluster):
