@@ -9,6 +9,7 @@ from fedmatch.client import Client
 from fedmatch.site.atlas_export import load_atlas
 from tests.atlas.load import AtlasLoad
 from tests.faults.cluster import RecordedCluster, list_site_names
+from tests.faults.collector import collect_audit_log
 from tests.faults.experiment import ROUND_DEADLINE_SECONDS
 from tests.faults.injector import Injector
 from tests.faults.node_faults import NODE_FAULTS
@@ -18,7 +19,35 @@ ATLAS_FAULTS = tuple(
     (kind, role) for kind, (_, roles) in NODE_FAULTS.items() for role in roles if "removal" not in kind
 )
 """A steward's removal of a run makes its atlas fail, as it should."""
+MAP_NAME = "map"
+"""Stands for the researcher's map among the names of the sites."""
 _DRAIN_SECONDS = 240.0
+
+
+class _Load(AtlasLoad):
+    """Also exports the map, and makes no request about every second atlas until all its sites export it."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._versions = {}
+
+    def _call_client(self, method, name, *arguments, **options):
+        status = super()._call_client(method, name, *arguments, **options)
+        self._versions[name] = status.version
+        return status
+
+    def _wait_for_end(self, name, sites):
+        if int(name.rpartition("-")[2]) % 2 == 0:
+            while [site for site in sites if self._record_export(site, name) != self._versions[name]]:
+                self._pause()
+            self._write_event("atlas-unattended-end", atlas=name)
+        super()._wait_for_end(name, (MAP_NAME, *sites))
+
+
+def _export_map(directory, name):
+    data = Client(directory).load_atlas_map(name, genes=["*"], markers=["*"])
+    contents = data.obs.to_csv().encode() + data.X.tobytes(), data.obsm["X_atlas"].tobytes()
+    return data.uns["atlas_map"]["version"], *map(compute_short_digest, contents)
 
 
 def run_atlas_experiment(experiment, directory):
@@ -37,6 +66,8 @@ def run_atlas_experiment(experiment, directory):
         injector = Injector(cluster, injector_writer, writer, [], ROUND_DEADLINE_SECONDS)
 
         def export_site(site, name):
+            if site == MAP_NAME:
+                return _export_map(cluster.directory, name)
             with injector._steward.disk_locks[site]:
                 data = load_atlas(cluster.nodes[site].directory, name)
             contents = data.obs.to_csv().encode(), data.obsm["X_atlas"].tobytes()
@@ -45,7 +76,7 @@ def run_atlas_experiment(experiment, directory):
         def is_expired():
             return time.monotonic() > stop_time + _DRAIN_SECONDS
 
-        load = AtlasLoad(lambda: Client(cluster.directory), export_site, writer.write_event, sites, is_expired)
+        load = _Load(lambda: Client(cluster.directory), export_site, writer.write_event, sites, is_expired)
         stop_time = time.monotonic()
         load.execute_references()
         injector.save_reference_state()
@@ -70,4 +101,7 @@ def run_atlas_experiment(experiment, directory):
             future.result()
         stop_time = time.monotonic()
         load.record_list()
+        for site in cluster.list_nodes("site"):
+            site.kill_process()
+            collect_audit_log(site.directory, injector_writer)
     return cluster.record_directory

@@ -10,6 +10,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
+from tests.faults.atlases import MAP_NAME
 from tests.faults.checks import CHECKS
 from tests.faults.checks.atlases import ATLAS_CHECKS, list_atlas_events
 from tests.faults.checks.copies import list_moved_requests
@@ -56,7 +57,10 @@ def _is_sampled(summary, sample_size):
 def count_coverage(history):
     """Return how often each situation that the checks need has occurred."""
     if events := list_atlas_events(history):
-        return Counter(event["event"].replace("-", "_") for event in events) + Counter(faults=len(history.faults))
+        events = [event for event in events if not event["atlas"].startswith("reference-")]
+        map_count = sum((event["event"], event.get("site")) == ("atlas-export", MAP_NAME) for event in events)
+        totals = Counter(event["event"].replace("-", "_") for event in events)
+        return totals + Counter(faults=len(history.faults), atlas_maps=map_count)
     run_ids = {run_id for run_id, plan in history.plans.items() if not plan["is_reference"]}
     mid_round_faults = [fault for fault in list_mid_round_faults(history) if not fault["is_part"]]
     summaries = (e for e in history.list_events("site", "send", "StepOutput") if e.get("is_summary"))

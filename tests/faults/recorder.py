@@ -48,8 +48,14 @@ from tests.faults.record import RecordWriter, compute_short_digest, shorten_dige
 
 MARKER_FILE_NAME = "last-recorded-process"
 """Names the last process that used a data directory. Whoever damages or replaces the directory's files deletes it."""
+_RECORDED_FIELDS = {
+    "run", "records", "audit_id", "version", "reason", "shapes", "task", "task_digest", "is_atlas_release",
+}  # fmt: skip
+"""A message without any of them is not recorded."""
 _MIN_IDENTIFIER_COUNT = 128
 """More than the rows of a table of populations, whose shares can all differ."""
+ATLAS_AUDIT_KINDS = {"AtlasSummary": ("alignment",), "Populations": ("populations", "profiles", "metacells")}
+"""For each message with a release of an atlas, the kinds that its audit entry can have."""
 
 
 def describe_record(record):
@@ -98,6 +104,9 @@ def describe_message(message, include_shapes):
         request = decode_release_request(message.signed_release)
         yield fields | {"run": request.run_id, "audit_id": request.kind}
         return
+    if isinstance(message, messages.ComputeAtlasSummary | messages.ComputePopulations | messages.Populations):
+        yield fields | {"is_atlas_release": True}  # The populations are encrypted.
+        return
     if isinstance(message, messages.Membership):
         return  # Its signature is no array, and `record_membership` records its use.
     if isinstance(message, messages.Catalog):
@@ -121,7 +130,7 @@ def describe_message(message, include_shapes):
                 if include_shapes:
                     arrays = decode_arrays(value)
                     fields["shapes"] = [(array.dtype.str, array.shape) for array in arrays.values()]
-                    if arrays:
+                    if arrays and fields["type"] not in ATLAS_AUDIT_KINDS:
                         fields["audit_id"] = fields[name]
                     if names := [key for key, array in arrays.items() if has_identifier_column(array)]:
                         fields["identifiers"] = names
@@ -184,7 +193,7 @@ class Recorder:
             if self._is_site and event == "send" and "audit_id" in fields:
                 key = "audit", connection.peer.name, fields.get("run"), fields["audit_id"]
                 fields["audit_copies"] = self._log.count_durable_copies(key)
-            if fields.keys() & {"run", "records", "audit_id", "version", "reason", "shapes", "task", "task_digest"}:
+            if fields.keys() & _RECORDED_FIELDS:
                 self.writer.write_event(event, peer=connection.peer.name, call=call_id, **fields)
 
     async def record_confirmation(self, request, response):

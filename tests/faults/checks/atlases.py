@@ -1,8 +1,9 @@
 """The checks of the cluster `atlases`. No client plans its runs, so the checks that need a run's job do not apply."""
 
 from tests.atlas.load import find_atlas_violations
-from tests.faults.checks import commits, outcomes
-from tests.faults.history import _LOSS_OF_BOTH_COPIES
+from tests.faults.checks import commits, outcomes, privacy
+from tests.faults.history import _LOSS_OF_BOTH_COPIES, CLOCK_TOLERANCE_SECONDS
+from tests.faults.recorder import ATLAS_AUDIT_KINDS
 
 
 def list_atlas_events(history):
@@ -19,11 +20,27 @@ def check_atlases_keep_their_promises(history):
     return find_atlas_violations(list_atlas_events(history), is_reference_lost)
 
 
+def check_audit_logs_list_every_atlas_release(history):
+    """Each summary and each table of populations has an entry from between its request and its reply."""
+    for process in history.list_processes("site"):
+        request_times = {event["call"]: event["time"] for event in process.events if event["event"] == "receive"}
+        entries = [entry for entry in history.audit_entries if entry["site"] == process.node]
+        for event in (e for e in process.events if e["event"] == "send" and e["type"] in ATLAS_AUDIT_KINDS):
+            start_time, kinds = request_times[event["call"]] - CLOCK_TOLERANCE_SECONDS, ATLAS_AUDIT_KINDS[event["type"]]
+            times = (e["logged_time"] for e in entries if e["kind"] in kinds and e["key"][0] == event["peer"])
+            if not any(start_time <= time <= event["time"] for time in times):
+                yield f"the audit log of {process.node} has no entry for the {event['type']} at {event['time']}"
+
+
 ATLAS_CHECKS = (
     check_atlases_keep_their_promises,
+    check_audit_logs_list_every_atlas_release,
+    privacy.check_audit_logs_list_every_message,
+    commits.check_logged_records_are_flushed,
+    commits.check_announced_records_survive_restarts,
+    commits.check_checkpoints_are_flushed,
     commits.check_servers_store_commits_before_using_them,
     commits.check_each_round_has_one_version,
-    commits.check_checkpoints_are_flushed,
     commits.check_results_and_releases_are_flushed,
     commits.check_ledgers_are_flushed,
     outcomes.check_processes_keep_running,

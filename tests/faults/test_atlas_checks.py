@@ -1,0 +1,69 @@
+"""Each promise about atlases fails on a doctored record."""
+
+import pytest
+
+from tests.faults.atlases import MAP_NAME
+from tests.faults.checks.atlases import check_atlases_keep_their_promises, check_audit_logs_list_every_atlas_release
+from tests.faults.history import History
+from tests.faults.record import Process
+
+SITE = "rna-1"
+
+
+def create_process(node, role, events):
+    return Process({"node": node, "role": role, "deadline_seconds": 5}, [event | {"node": node} for event in events])
+
+
+def list_atlas_events(name):
+    export = {"event": "atlas-export", "version": 1, "digest": "labels", "axes": "axes"}
+    events = [
+        {"event": "atlas-plan", "plan": "submitted", "is_reference": name == "reference"},
+        {"event": "atlas-status", "method": "submit_atlas", "version": 1, "state": "running"},
+        {"event": "atlas-export-refusal", "site": SITE},
+        export | {"site": SITE},
+        export | {"site": MAP_NAME},
+        {"event": "atlas-end", "is_removed": False},
+    ]
+    return [event | {"atlas": name, "time": 1.0} for event in events]
+
+
+def find_atlas_violations(events):
+    final_list = {"event": "atlas-list", "atlas": "", "names": ["repetition"]}
+    client = create_process("client", "client", [*list_atlas_events("reference"), *events, final_list])
+    return list(check_atlases_keep_their_promises(History([create_process("server-1", "server", []), client])))
+
+
+@pytest.mark.parametrize(
+    ("index", "fields", "expected"),
+    [
+        pytest.param(2, {"event": "atlas-export", "version": 1, "digest": "", "axes": "axes"}, SITE, id="partial set"),
+        pytest.param(3, {"digest": ""}, SITE, id="other labels"),
+        pytest.param(3, {"axes": ""}, SITE, id="other axes"),
+        pytest.param(4, {"digest": ""}, MAP_NAME, id="other map"),
+    ],
+)
+def test_export_that_differs_from_its_reference_is_a_violation(index, fields, expected):
+    events = list_atlas_events("repetition")
+    assert not find_atlas_violations(events)
+    events[index] |= fields
+    assert find_atlas_violations(events) == [f"version 1 of atlas repetition differs from its reference at {expected}"]
+
+
+def test_atlas_that_stops_without_its_client_is_a_violation():
+    assert "liveness: atlas repetition has not ended" in find_atlas_violations(list_atlas_events("repetition")[:3])[0]
+
+
+@pytest.mark.parametrize(("message_type", "kind"), [("AtlasSummary", "alignment"), ("Populations", "profiles")])
+@pytest.mark.parametrize(
+    ("fields", "violation_count"),
+    [({}, 0), ({"logged_time": 5.0}, 1), ({"logged_time": 13.0}, 1), ({"kind": "labels"}, 1), ({"site": "rna-2"}, 1)],
+)
+def test_release_of_an_atlas_needs_its_own_audit_entry(message_type, kind, fields, violation_count):
+    request = {"event": "receive", "type": "ComputePopulations", "call": 1, "peer": "server-1", "time": 10.0}
+    entry = {"event": "audit", "site": SITE, "kind": kind, "key": ["server-1"], "logged_time": 11.0}
+    processes = [
+        create_process("server-1", "server", []),
+        create_process(SITE, "site", [request, request | {"event": "send", "type": message_type, "time": 12.0}]),
+        create_process("injector", "injector", [entry | fields]),
+    ]
+    assert len(list(check_audit_logs_list_every_atlas_release(History(processes)))) == violation_count
