@@ -107,7 +107,7 @@ class AtlasLoad:
 
 
 def _check_statuses(name, events):
-    """One client at a time handles an atlas, so each reply follows all earlier confirmations."""
+    """One client at a time handles an atlas, so each reply follows all earlier ones."""
     confirmed = {"version": 0, "state": None}
     for event in events:
         if event["event"] == "atlas-error" and not event["is_temporary"]:
@@ -118,11 +118,10 @@ def _check_statuses(name, events):
             yield f"atlas {name} has failed"
         if event["version"] < confirmed["version"]:
             yield f"stale answer: atlas {name} has version {event['version']} after {confirmed['version']}"
-        is_cancelled = (confirmed["version"], confirmed["state"]) == (event["version"], "cancelled")
-        if is_cancelled and event["state"] not in ("cancelled", "removed"):
-            yield f"stale answer: atlas {name} is {event['state']} after its confirmed cancellation"
-        if event["method"] != "get_atlas_status":
-            confirmed = event
+        has_ended = confirmed["version"] == event["version"] and confirmed["state"] in ("cancelled", "succeeded")
+        if has_ended and event["state"] not in (confirmed["state"], "cancelled", "removed"):
+            yield f"stale answer: atlas {name} is {event['state']} after it was {confirmed['state']}"
+        confirmed = event
 
 
 def find_atlas_violations(events, is_reference_lost=lambda plan, export: False):

@@ -154,7 +154,7 @@ def test_site_regains_the_alignment_of_an_update_whose_reference_it_has_lost(clu
     assert actual.uns["atlas"]["axis_shift"] == expected.uns["atlas"]["axis_shift"] > 0
 
 
-def test_ended_atlas_needs_no_site_but_servers_that_cannot_all_have_lost_a_write(cluster, client, expected_exports):
+def test_ended_atlas_needs_servers_that_have_caught_up_with_most_sites(cluster, client, expected_exports):
     status = client.get_atlas_status("undisturbed")
     kill_nodes(cluster, "protein-1", "rna-1", "server-1", "server-2")
     with pytest.raises(UnavailableError, match="have not answered: server-1, server-2"):
@@ -166,8 +166,8 @@ def test_ended_atlas_needs_no_site_but_servers_that_cannot_all_have_lost_a_write
             client.get_atlas_status("undisturbed")
         return str(refusal.value)
 
-    wait_until(lambda: "server-2; the others have not heard from every site" in get_refusal())
-    cluster.start_processes(["server-2"])
+    wait_until(lambda: "server-2 has not answered; server-1 has not caught up with protein-1, rna-1" in get_refusal())
+    cluster.start_processes(["server-2", "rna-1"])
     assert client.wait_for_atlas("undisturbed", timeout_seconds=TIMEOUT_SECONDS) == status
 
 

@@ -173,7 +173,7 @@ def test_policy_refuses_the_populations(cluster, client, site, fields, message):
 def test_only_the_researcher_can_request_or_read_the_populations(cluster, client, tmp_path):
     issue_node(cluster.directory / "authority", tmp_path, "ada", "researcher")
     servers = AtlasServers(ServerPool(cluster.directory), "researcher")
-    request = PopulationRequest(servers.read_views("immune")[0].keys[-1], "synthetic", ())
+    request = PopulationRequest(servers.read_views("immune").views[0].keys[-1], "synthetic", ())
 
     def send_request(signer, key_owner):
         signed = Signed(body := msgspec.msgpack.encode(request), *sign_message(signer, body))

@@ -111,7 +111,7 @@ def connect_servers(consortium):
 
 
 def get_newest_key(consortium, name):
-    return connect_servers(consortium).read_views(name)[0].keys[-1]
+    return connect_servers(consortium).read_views(name).views[0].keys[-1]
 
 
 def sign_request(consortium, request):

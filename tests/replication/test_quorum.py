@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from fedmatch.protocol.messages import Cursor, Level, Page
+from fedmatch.protocol.messages import Level
 from fedmatch.replication.quorum import (
     PullHistory,
     has_majority,
@@ -61,7 +61,7 @@ def test_every_status_quorum_knows_what_a_quorum_has_held_while_one_copy_remains
 def test_level_2_needs_one_process_of_the_peer_at_level_1():
     history, levels = PullHistory(), []
     for pulled_sites in (["protein"], ["rna"], SITES, []):
-        history.add_pull("server", Page((), Cursor(), is_last=True, pulled_peers=frozenset(pulled_sites)))
+        history.add_pull("server", frozenset(pulled_sites))
         levels.append(history.get_level(["server"], SITES))
     assert levels == [1, 1, 2, 2]
     assert history.get_level(["server", "other"], SITES) == 0

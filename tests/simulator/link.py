@@ -80,11 +80,11 @@ class Link:
             if records := [record for record in records if record != target.ledger.read_record(record.run_id)]:
                 self._simulation.schedule_event(self._deliver_page, source, target, records, page)
             else:
-                target.pull_history.add_pull(source.name, page)
+                target.pull_history.add_pull(source.name, page.pulled_peers)
 
     def _deliver_page(self, source, target, records, page):
         if target.is_running:
             self._simulation.log_event("%s pulls from %s", target, source)
             target.store_records(records)
             if not self.is_closed:
-                target.pull_history.add_pull(source.name, page)
+                target.pull_history.add_pull(source.name, page.pulled_peers)

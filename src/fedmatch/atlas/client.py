@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedmatch.atlas import plan
+from fedmatch.atlas.replies import AtlasReplies
 from fedmatch.atlas.servers import AtlasServers
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
 from fedmatch.lineages.overlap import SiteLineages, read_overlap
@@ -45,6 +46,14 @@ _WARNING_INTERVAL_SECONDS = 15.0
 _MAX_SETTINGS_BYTES = 100_000
 
 
+class IncompleteAtlasListError(UnavailableError):
+    """An absent site may have the last copy of a further atlas. `statuses` are the others."""
+
+    def __init__(self, message: str, statuses: Sequence[AtlasStatus] = ()) -> None:
+        super().__init__(message)
+        self.statuses = statuses
+
+
 class AtlasClient:
     def __init__(self, directory: Path, pool: ServerPool, list_datasets: Callable[[], plan.Datasets]) -> None:
         self._directory, self._list_datasets = directory, list_datasets
@@ -55,20 +64,27 @@ class AtlasClient:
         body = encode_request(statement)
         return Signed(body, *sign_message(self._directory, body))
 
-    def _find_view(self, name: str) -> AtlasView | None:
+    def _read_views(self, name: str) -> AtlasReplies:
         if not (isinstance(name, str) and re.fullmatch(NAME_PATTERN, name)):
             raise InputError(f"an atlas's name has 1 to 63 lower-case letters, digits and hyphens, got {name!r}")
-        return next(iter(self._servers.read_views(name)), None)
+        return self._servers.read_views(name)
+
+    def _find_view(self, name: str) -> AtlasView | None:
+        return next(iter(self._read_views(name).views), None)
 
     def _read_view(self, name: str) -> AtlasView:
-        if (view := self._find_view(name)) is None or view.status.state == "removed":
-            raise NotFoundError(f"researcher {self._researcher} has no atlas {name}; `fedmatch atlas list` shows all")
-        return view
+        for view in (replies := self._read_views(name)).views:
+            if view.status.state != "removed":
+                return view
+        if cause := replies.describe_omission():
+            raise UnavailableError(f"atlas {name} is unknown, but an absent node may hold it: {cause}")
+        raise NotFoundError(f"researcher {self._researcher} has no atlas {name}; `fedmatch atlas list` shows all")
 
     def _write_records(self, action: str, name: str, records: list[AtlasRecord]) -> AtlasStatus:
         try:
             self._servers.write_records(records)
-            if (view := self._find_view(name)) is None:
+            view, record = self._find_view(name), records[-1]
+            if view is None or (view.keys[-1], view.marks >= record.marks) < (record.key, True):
                 raise UnavailableError("the servers have lost it")
         except UnavailableError as error:
             raise UnavailableError(f"the {action} of atlas {name} is not confirmed; repeat it: {error}") from error
@@ -132,8 +148,12 @@ class AtlasClient:
         return self._read_view(name).status
 
     def list_atlases(self) -> list[AtlasStatus]:
-        statuses = (view.status for view in self._servers.read_views() if view.status.state != "removed")
-        return sorted(statuses, key=lambda status: -status.submitted_at)
+        replies = self._servers.read_views()
+        statuses = [view.status for view in replies.views if view.status.state != "removed"]
+        statuses.sort(key=lambda status: -status.submitted_at)
+        if cause := replies.describe_omission():
+            raise IncompleteAtlasListError(f"the list of atlases may be incomplete: {cause}", statuses)
+        return statuses
 
     def wait_for_atlas(
         self, name: str, timeout_seconds: float | None, on_progress: Callable[[AtlasStatus], None] | None

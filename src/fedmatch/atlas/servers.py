@@ -1,4 +1,4 @@
-"""Reads and writes a researcher's atlases at most of the three servers that hold them."""
+"""Reads and writes a researcher's atlases at as many of their servers as `replication.atlas_quorum` requires."""
 
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -6,10 +6,13 @@ from functools import partial, reduce
 from itertools import chain
 from typing import Any, TypeVar
 
+from fedmatch.atlas.replies import AtlasReplies
 from fedmatch.errors import FedmatchError, NotFoundError, UnavailableError
 from fedmatch.protocol import atlas_api
 from fedmatch.protocol.atlas import AtlasRecord, get_researcher_key
 from fedmatch.protocol.messages import ComputePopulations, Message
+from fedmatch.protocol.placement import Group
+from fedmatch.replication.atlas_quorum import is_atlas_write_quorum
 from fedmatch.replication.quorum import has_majority
 from fedmatch.transport.race import Race
 from fedmatch.transport.servers import ServerPool, combine_errors
@@ -17,38 +20,34 @@ from fedmatch.transport.servers import ServerPool, combine_errors
 _READ_SECONDS, _WRITE_SECONDS = 12.0, 60.0
 _GRACE_SECONDS = 1.0
 """The last server may reach more sites than the others, but may also hang."""
+_READ_ATTEMPT_COUNT = 4
+"""A version can end, or gain a command, between the replies of two servers."""
 _Reply = TypeVar("_Reply")
-
-
-def _rank_view(view: atlas_api.AtlasView) -> tuple[object, ...]:
-    """The record only grows, and so does the progress of a version, so the highest rank is the most recent view."""
-    status = view.status
-    stops = status.state == "removed", status.state == "cancelled", status.is_terminal
-    progress = sum(run.is_terminal for run in status.runs), sum(bool(run.notice) for run in status.runs)
-    return view.keys[-1], *stops, *progress, -len(status.waiting_for), status.state == "paused", bool(status.reason)
 
 
 class AtlasServers:
     def __init__(self, pool: ServerPool, researcher: str) -> None:
         self._pool, self._key = pool, get_researcher_key(researcher)
 
-    def _has_quorum(self, replies: Mapping[str, object]) -> bool:
-        """A server that has not caught up may have lost a write, so it counts only if all the others answer too."""
-        current = {
-            name for name, reply in replies.items() if not isinstance(reply, atlas_api.AtlasList) or reply.is_caught_up
-        }
-        groups = self._pool.members.placement.get_quorum_groups(self._key)
-        return all(has_majority(current, group) or replies.keys() >= set(group) for group in groups)
+    def _get_groups(self) -> list[Group]:
+        return self._pool.members.placement.get_quorum_groups(self._key)
 
-    def _ask_quorum(
+    def _ask_servers(
         self,
         request: Message,
         reply_type: type[_Reply],
         timeout_seconds: float,
-        is_useful: Callable[[_Reply], bool] = lambda _: True,
-    ) -> list[_Reply]:
-        """Ask all holders. Once a quorum has answered and a reply `is_useful`, wait only briefly for the others."""
+        describe_gap: Callable[[Mapping[str, _Reply]], str | None],
+    ) -> dict[str, _Reply]:
+        """Ask all holders. Once most have answered and `describe_gap` returns None, wait only briefly for the rest."""
         pool = self._pool
+
+        def find_gap() -> str | None:
+            if all(has_majority(replies.keys(), group) for group in self._get_groups()):
+                return describe_gap(replies)
+            names = ", ".join(sorted(holders - replies.keys()))
+            return f"too many of the servers that hold your atlases have not answered: {names}"
+
         while True:
             placement, replies, errors = pool.members.placement, dict[str, _Reply](), list[FedmatchError]()
             holders, end_time = placement.get_holders(self._key), None
@@ -64,36 +63,38 @@ class AtlasServers:
                     raise result
                 else:
                     replies[server] = result
-                if end_time is None and self._has_quorum(replies) and any(map(is_useful, replies.values())):
+                if end_time is None and not find_gap():
                     end_time = time.monotonic() + _GRACE_SECONDS
-            if pool.members.placement is not placement:
-                continue
-            if self._has_quorum(replies):
-                return list(replies.values())
-            names = ", ".join(sorted(holders - replies.keys()))
-            cause = f"too many of the servers that hold your atlases have not answered: {names}"
-            if has_majority(replies.keys(), holders):
-                cause += "; the others have not heard from every site since their start"
-            raise combine_errors([UnavailableError(cause), *errors])
+            if pool.members.placement is placement:
+                if cause := find_gap():
+                    raise combine_errors([UnavailableError(cause), *errors])
+                return replies
 
-    def read_views(self, name: str | None = None) -> list[atlas_api.AtlasView]:
-        """Return the atlas `name` if it exists, or all atlases, the removed ones included."""
-        views: dict[str, list[atlas_api.AtlasView]] = {}
-        for reply in self._ask_quorum(atlas_api.GetAtlases(name), atlas_api.AtlasList, _READ_SECONDS):
-            for view in reply.views:
-                views.setdefault(view.status.name, []).append(view)
-        return [
-            atlas_api.AtlasView(
-                tuple(sorted({key for view in copies for key in view.keys})), max(copies, key=_rank_view).status
-            )
-            for copies in views.values()
-        ]
+    def read_views(self, name: str | None = None) -> AtlasReplies:
+        """Return the atlas `name` if it exists, or all atlases, the removed ones included.
+
+        No later read can lack the version, a command or the end that a view shows.
+        """
+
+        def describe_gap(lists: Mapping[str, atlas_api.AtlasList]) -> str | None:
+            cause = AtlasReplies(lists, self._get_groups()).describe_gap()
+            return cause and f"the state of {f'atlas {name}' if name else 'your atlases'} is not confirmed: {cause}"
+
+        for attempt_index in range(_READ_ATTEMPT_COUNT):
+            lists = self._ask_servers(atlas_api.GetAtlases(name), atlas_api.AtlasList, _READ_SECONDS, describe_gap)
+            replies = AtlasReplies(lists, self._get_groups())
+            if not (views := replies.list_unreplicated_views()):
+                return replies
+            if attempt_index:  # The sites have not passed it on.
+                self.write_records([self.read_record(view.keys[-1]) for view in views], are_runs_new=False)
+        raise UnavailableError(f"too few nodes hold the state of atlas {views[0].status.name}; repeat the command")
 
     def read_record(self, key: str) -> AtlasRecord:
-        replies = self._ask_quorum(atlas_api.GetAtlasRecord(key), list[AtlasRecord], _WRITE_SECONDS, bool)
-        if not (copies := list(chain(*replies))):
-            raise UnavailableError(f"none of the servers that have answered holds atlas {key}; repeat the command")
-        return reduce(AtlasRecord.merge, copies)
+        def describe_gap(replies: Mapping[str, list[AtlasRecord]]) -> str | None:
+            return None if any(replies.values()) else f"no server that has answered holds {key}; repeat the command"
+
+        replies = self._ask_servers(atlas_api.GetAtlasRecord(key), list[AtlasRecord], _WRITE_SECONDS, describe_gap)
+        return reduce(AtlasRecord.merge, chain(*replies.values()))
 
     def relay_request(self, site: str, request: ComputePopulations) -> atlas_api.SiteReply:
         """Return the reply of `site`, through the first server that reaches it."""
@@ -110,10 +111,27 @@ class AtlasServers:
                 return reply
         raise combine_errors(errors)
 
-    def write_records(self, records: Sequence[AtlasRecord]) -> None:
-        """Return once most of the servers have stored `records`, and at least one site its part of the last."""
-        if not any(self._ask_quorum(atlas_api.StoreAtlas(tuple(records)), set[str], _WRITE_SECONDS, bool)):
-            raise UnavailableError("no site of the atlas has stored it yet")
+    def write_records(self, records: Sequence[AtlasRecord], *, are_runs_new: bool = True) -> None:
+        """Return once a write quorum has stored each of `records`.
+
+        Only a read afterwards confirms it, because the first server may have lost it before the last stored it.
+        """
+
+        def describe_gap(replies: Mapping[str, atlas_api.AtlasStored]) -> str | None:
+            retired_sites = frozenset[str]().union(*(reply.retired_sites for reply in replies.values()))
+            for record in records:
+                nodes = set(replies).union(*(reply.copy_sites[record.key] for reply in replies.values()))
+                sites, groups = record.header.run_digests.keys() - retired_sites, self._get_groups()
+                # The request of a run between two absent sites has no other copies than those of the servers.
+                has_absent_pair = are_runs_new and any(nodes.isdisjoint(run.request.sites) for run in record.runs)
+                if not all(
+                    is_atlas_write_quorum(nodes, sites, group) and (nodes >= group or not has_absent_pair)
+                    for group in groups
+                ):
+                    return f"it has not been stored by {', '.join(sorted(sites.union(*groups) - nodes))}"
+            return None
+
+        self._ask_servers(atlas_api.StoreAtlas(tuple(records)), atlas_api.AtlasStored, _WRITE_SECONDS, describe_gap)
 
 
 def _explain_missing_endpoint(error: FedmatchError) -> FedmatchError:

@@ -3,6 +3,7 @@
 import json
 import sys
 from collections import Counter
+from collections.abc import Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Annotated
@@ -327,10 +328,17 @@ def remove_atlas(name: _Name, cluster: ClusterDirectory, as_json: JsonFlag = Fal
 @app.command("list", epilog="Example: fedmatch atlas list --cluster DIR")
 def list_atlases(cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """List your atlases, newest first."""
-    statuses = Client(cluster).list_atlases()
-    if as_json:
-        print_json(statuses)
-        return
+    from fedmatch.atlas.client import IncompleteAtlasListError
+
+    try:
+        statuses = Client(cluster).list_atlases()
+    except IncompleteAtlasListError as error:
+        _print_atlases(() if as_json else error.statuses)
+        raise
+    (print_json if as_json else _print_atlases)(statuses)
+
+
+def _print_atlases(statuses: Sequence[AtlasStatus]) -> None:
     for status in statuses:
         print(
             f"{status.name}  version {status.version}  {datetime.fromtimestamp(status.submitted_at):%Y-%m-%d %H:%M}  "

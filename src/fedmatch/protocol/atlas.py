@@ -33,6 +33,7 @@ MAX_FEATURE_COUNT = 100
 AtlasKey = Annotated[str, msgspec.Meta(pattern=r"\A([a-z0-9][a-z0-9-]{0,62}\.){2}[0-9]{6}\.[0-9a-f]{16}\Z")]
 """The researcher, the name, the version and the start of the header's digest. Later versions sort last."""
 AtlasAction = Literal["supersede", "cancel", "remove"]
+AtlasMark = AtlasAction | Literal["end"]
 _Text = Annotated[str, msgspec.Meta(max_length=256)]
 
 
@@ -135,6 +136,8 @@ class AtlasRecord(Record, frozen=True):
     """Each body is an `AtlasCommand`."""
     signed_run_commands: tuple[Signed, ...] = ()
     """Each body is a `RunCommand`, which the run's sites add to its record."""
+    has_ended: bool = False
+    """Set by a server that has stored the final `AtlasProgress`. Servers that lack it then report no earlier state."""
 
     @property
     def header(self) -> AtlasHeader:
@@ -160,6 +163,10 @@ class AtlasRecord(Record, frozen=True):
     def actions(self) -> frozenset[AtlasAction]:
         return frozenset(command.action for command in self.commands)
 
+    @property
+    def marks(self) -> frozenset[AtlasMark]:
+        return frozenset[AtlasMark](["end"] if self.has_ended else []).union(self.actions)
+
     def merge(self, other: Self) -> Self:
         runs = {run.run_id: run for run in (*other.runs, *self.runs)}
         return type(self)(
@@ -167,6 +174,7 @@ class AtlasRecord(Record, frozen=True):
             tuple(runs[run_id] for run_id in sorted(runs)),
             _unite_statements(self.signed_commands, other.signed_commands),
             _unite_statements(self.signed_run_commands, other.signed_run_commands),
+            self.has_ended or other.has_ended,
         )
 
     def group_run_commands(self) -> dict[str, list[Signed]]:
@@ -188,7 +196,7 @@ class AtlasRecord(Record, frozen=True):
         for site, runs in group_site_runs(self.runs).items():
             if compute_run_digest(runs) == self.header.run_digests.get(site):
                 run_commands = _unite_statements(*(commands[run.run_id] for run in runs))
-                parts[site] = AtlasRecord(self.signed_header, tuple(runs), self.signed_commands, run_commands)
+                parts[site] = msgspec.structs.replace(self, runs=tuple(runs), signed_run_commands=run_commands)
         return parts
 
 

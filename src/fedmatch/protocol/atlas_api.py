@@ -4,8 +4,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedmatch.protocol.atlas import AtlasKey, AtlasRecord
-from fedmatch.protocol.messages import ComputePopulations, Message, Populations, Rejected, ReleasePending
+from fedmatch.protocol.atlas import AtlasKey, AtlasMark, AtlasRecord
+from fedmatch.protocol.messages import ComputePopulations, Level, Message, Populations, Rejected, ReleasePending
 from fedmatch.protocol.records import Name, TerminalState
 
 ATLAS_PATH = "/v1/atlas"
@@ -15,7 +15,7 @@ AtlasState = Literal["running", "paused", "succeeded", "failed", "cancelled", "r
 
 
 class StoreAtlas(Message, frozen=True):
-    """The reply lists the sites that have stored their parts of the last of `records`."""
+    """The reply is an `AtlasStored`."""
 
     records: Annotated[tuple[AtlasRecord, ...], msgspec.Meta(min_length=1)]
 
@@ -93,12 +93,27 @@ class AtlasView(msgspec.Struct, frozen=True):
     keys: tuple[AtlasKey, ...]
     """The versions that have not been removed, and the newest one, in ascending order."""
     status: AtlasStatus
+    marks: frozenset[AtlasMark]
+    """Those of the newest version, like the next field."""
+    copy_sites: frozenset[str]
+    """The sites that have stored their part of the server's record."""
+
+    @property
+    def sites(self) -> frozenset[str]:
+        return frozenset(dataset.partition("/")[0] for dataset in self.status.datasets)
 
 
 class AtlasList(msgspec.Struct, frozen=True):
     views: list[AtlasView]
-    is_caught_up: bool
-    """Whether the server's process has exchanged parts with every site. Otherwise its disk may be an old one."""
+    link_levels: dict[str, Level]
+    """For each known site, the server's level if that were the only one."""
+    retired_sites: frozenset[str]
+
+
+class AtlasStored(msgspec.Struct, frozen=True):
+    copy_sites: dict[AtlasKey, frozenset[str]]
+    """For each record of the request, as in `AtlasView`."""
+    retired_sites: frozenset[str]
 
 
 AtlasRequest = StoreAtlas | GetAtlases | GetAtlasRecord | RelayToSite

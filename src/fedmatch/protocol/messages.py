@@ -229,12 +229,17 @@ class ReleaseStored(Message, frozen=True):
 
 
 class ListAtlases(Message, frozen=True):
-    pass
+    placement: Annotated[str, msgspec.Meta(max_length=64)]
+    """Identifies the server's membership. Exchanges under another one do not count."""
+    is_exchanged: bool = False
+    """Whether the site has stored every part that the server held when it last sent this message."""
 
 
 class AtlasDigests(Message, frozen=True):
     digests: dict[AtlasKey, Digest]
     """The `AtlasRecord.digest` of each version that the site holds."""
+    pulled_servers: frozenset[str]
+    """Those whose parts the site's process has stored under the request's `placement`."""
 
 
 class MergeAtlas(Message, frozen=True):

@@ -6,7 +6,7 @@ docs/replication.md has the argument.
 
 from collections.abc import Collection, Iterable, Mapping, Set
 
-from fedmatch.protocol.messages import Level, Page
+from fedmatch.protocol.messages import Level
 
 
 def is_write_quorum(nodes: Set[str], sites: Collection[str], groups: Iterable[Set[str]]) -> bool:
@@ -66,8 +66,8 @@ class PullHistory:
         self.peers |= {peer}
         self._trusted_peers.add(peer)
 
-    def add_pull(self, peer: str, last_page: Page) -> None:
-        pulled, earlier_sets = last_page.pulled_peers or frozenset(), self._peer_sets.get(peer, set())
+    def add_pull(self, peer: str, pulled_peers: frozenset[str] | None) -> None:
+        pulled, earlier_sets = pulled_peers or frozenset(), self._peer_sets.get(peer, set())
         if not any(pulled <= earlier for earlier in earlier_sets):
             self._peer_sets[peer] = {pulled, *(earlier for earlier in earlier_sets if not earlier <= pulled)}
             self.peers |= {peer}

@@ -103,7 +103,7 @@ class ServerCatchUp:
         has_same_version = last_page.membership_version == self._members.membership.version
         if not (has_same_version and last_page.has_all_records) or self._members.describe_conflict(site):
             return False
-        self.history.add_pull(site, last_page)
+        self.history.add_pull(site, last_page.pulled_peers)
         if last_page.has_withdrawals:
             self.withdrawal_sites.add(site)
         return True

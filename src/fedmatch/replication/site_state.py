@@ -98,7 +98,7 @@ class SiteCatchUp:
         if last_page.membership_version != self._members.membership.version:
             return
         pulls = self._last_pulls = self._pulls
-        pulls.history.add_pull(server, last_page)
+        pulls.history.add_pull(server, last_page.pulled_peers)
         candidates = self.known_sites.union(last_page.pulled_peers or ()) - pulls.partners
         pulls.partners |= pulls.history.select_partners(self._site, pulls.placement.live_servers, candidates)
         if has_withdrawals:

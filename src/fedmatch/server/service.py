@@ -107,6 +107,6 @@ async def serve_server(directory: Path) -> None:
     listener = await start_listener(directory, application, config.listen_host, config.listen_port)
     _LOGGER.info("listening", extra={"port": listener.port})
     try:
-        await asyncio.gather(scheduler.schedule_continuously(), atlas_api.exchanger.exchange_continuously())
+        await asyncio.gather(scheduler.schedule_continuously(), atlas_api.replicate_continuously())
     finally:
         await listener.close()

@@ -34,6 +34,7 @@ from fedmatch.site.storage.layout import load_layout
 from tests.atlas.load import AtlasLoad, find_atlas_violations
 from tests.simulator.cluster.consortium import SITES, simulate_consortium
 from tests.simulator.cluster.network import Network
+from tests.simulator.cluster.scenario import STEP_SECONDS, Scenario
 from tests.simulator.cluster.schedule import Schedule, draw_server_count
 from tests.simulator.method import create_spec, require
 
@@ -124,6 +125,18 @@ def patch_atlas_environment():
         for target, attributes in replacements.items():
             stack.enter_context(patch.multiple(target, **attributes))
         yield
+
+
+def simulate_without_shards(schedule, server_count):
+    """The atlases of `schedule(scenario)` stay unfinished until it starts a shard."""
+
+    async def execute_schedule(consortium):
+        with patch_atlas_environment():
+            await asyncio.sleep(STEP_SECONDS)
+            (scenario := Scenario(consortium)).kill_nodes("shard-1")
+            await schedule(scenario)
+
+    simulate_consortium(execute_schedule, 0, server_count, shard_count=1)
 
 
 def _export_site(consortium, site_name, name):

@@ -9,44 +9,13 @@ import pytest
 from fedmatch.errors import UnavailableError
 from fedmatch.server import writes
 from fedmatch.site.daemon.atlas_runs import AtlasRunner
-from tests.simulator.cluster.atlases import patch_atlas_environment, simulate_atlas_seed
-from tests.simulator.cluster.consortium import SITES, simulate_consortium
-from tests.simulator.cluster.scenario import STEP_SECONDS, Scenario
-
-
-def simulate_without_shards(schedule, server_count):
-    """The atlases of `schedule(scenario)` stay unfinished until it starts a shard."""
-
-    async def execute_schedule(consortium):
-        with patch_atlas_environment():
-            await asyncio.sleep(STEP_SECONDS)
-            (scenario := Scenario(consortium)).kill_nodes("shard-1")
-            await schedule(scenario)
-
-    simulate_consortium(execute_schedule, 0, server_count, shard_count=1)
+from tests.simulator.cluster.atlases import simulate_atlas_seed, simulate_without_shards
+from tests.simulator.cluster.scenario import STEP_SECONDS
 
 
 def test_promises_hold_under_faults_and_changes_of_servers():
     totals = sum(map(simulate_atlas_seed, range(3)), Counter())
     assert all(totals[name] >= 3 for name in ("atlas-end", "cancel_atlas", "update_atlas", "atlas-export-refusal"))
-
-
-def test_server_with_an_old_disk_does_not_hide_a_cancellation():
-    async def execute_schedule(scenario):
-        await scenario.call_client("submit_atlas", "immune", "label")
-        snapshots = await scenario.take_snapshots("server-1")
-        scenario.kill_nodes("server-3")
-        await scenario.call_client("cancel_atlas", "immune")
-        scenario.kill_nodes("server-2", *SITES)
-        await scenario.restart_nodes("server-1", snapshots=snapshots)
-        await scenario.restart_nodes("server-3")
-        with pytest.raises(UnavailableError, match="the others have not heard from every site since their start"):
-            await scenario.call_client("get_atlas_status", "immune")
-        await scenario.restart_nodes(*SITES)
-        await asyncio.sleep(STEP_SECONDS)
-        assert (await scenario.call_client("get_atlas_status", "immune")).state == "cancelled"
-
-    simulate_without_shards(execute_schedule, 3)
 
 
 def test_silent_server_delays_no_command_by_its_timeout():

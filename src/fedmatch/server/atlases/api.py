@@ -1,11 +1,13 @@
 """The endpoint of the researcher's requests about atlases."""
 
 import asyncio
+import time
+from contextlib import suppress
 
 import msgspec
 from aiohttp import web
 
-from fedmatch.errors import InputError
+from fedmatch.errors import FedmatchError, InputError
 from fedmatch.protocol import atlas_api
 from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, split_key
 from fedmatch.replication.atlas_verifier import verify_atlas
@@ -23,14 +25,28 @@ from fedmatch.transport.endpoints import get_request_identity, read_body
 
 _DECODER = msgspec.msgpack.Decoder(atlas_api.AtlasRequest)
 _WRITE_SECONDS = 10.0
+_POLL_SECONDS, _PROGRESS_RETRY_SECONDS = 0.5, 30.0
 
 
 class AtlasApi:
     def __init__(self, scheduler: Scheduler, verifier: RecordVerifier) -> None:
         self._scheduler, self._verifier = scheduler, verifier
-        self._table = AtlasTable(scheduler)
+        self._table, self._retired_sites = AtlasTable(scheduler), scheduler.sites.catch_up.retired_sites
         self.exchanger = PartExchanger(scheduler, verifier, self._table)
         self.coordinator = AlignmentCoordinator(scheduler, self._table, self.exchanger)
+
+    async def replicate_continuously(self) -> None:
+        """Also collect the final progress that this server has missed or lost, before a site goes down."""
+        attempts: dict[str, object] = {}
+        while True:
+            with suppress(FedmatchError):  # The scheduler reports a fault of the ledger.
+                await self.exchanger.start_due_exchanges()
+                for key in self._table.list_unreported_keys():
+                    state = self.exchanger.list_copy_sites(key), time.monotonic() // _PROGRESS_RETRY_SECONDS
+                    if attempts.get(key) != state:
+                        attempts[key] = state
+                        await self._create_view([key])
+            await asyncio.sleep(_POLL_SECONDS)
 
     async def handle_request(self, request: web.Request) -> web.Response:
         researcher = get_request_identity(request, "researcher").name
@@ -51,11 +67,12 @@ class AtlasApi:
                 is_known = split_key(request.key)[0] == researcher and request.key in self._table.entries
                 return [(await self._table.read_atlas(request.key)).record] if is_known else []
             case atlas_api.GetAtlases():
-                is_caught_up, groups = self.exchanger.is_caught_up(), self._table.group_keys(researcher)
+                levels = self.exchanger.get_link_levels(researcher)  # First: a later exchange may add records.
+                groups = self._table.group_keys(researcher)
                 views = (self._create_view(keys) for name, keys in groups.items() if request.name in (None, name))
-                return atlas_api.AtlasList(await asyncio.gather(*views), is_caught_up)
+                return atlas_api.AtlasList(await asyncio.gather(*views), levels, self._retired_sites)
 
-    async def _store_records(self, researcher: str, records: tuple[AtlasRecord, ...]) -> set[str]:
+    async def _store_records(self, researcher: str, records: tuple[AtlasRecord, ...]) -> atlas_api.AtlasStored:
         for record in records:
             if record.header.researcher != researcher:
                 raise InputError(f"the atlas names researcher {record.header.researcher}, but {researcher} sent it")
@@ -65,7 +82,8 @@ class AtlasApi:
                 check_capacity(self._scheduler, researcher, run_count)
         await self._table.store_records(records)
         await self.exchanger.exchange_parts(_WRITE_SECONDS)
-        return self.exchanger.list_acknowledging_sites(records[-1].key)
+        copy_sites = {record.key: self.exchanger.list_copy_sites(record.key) for record in records}
+        return atlas_api.AtlasStored(copy_sites, self._retired_sites)
 
     def _list_run_delays(self, record: AtlasRecord) -> dict[str, str]:
         """Return the cause of each paused run that this server holds."""
@@ -75,7 +93,7 @@ class AtlasApi:
 
     async def _create_view(self, keys: list[str]) -> atlas_api.AtlasView:
         *earlier_keys, key = keys
-        earlier_keys = [earlier for earlier in earlier_keys if not self._table.entries[earlier].is_removed]
+        earlier_keys = [earlier for earlier in earlier_keys if "remove" not in self._table.entries[earlier].marks]
         record, parts = await self._table.read_atlas(key)
         sites = () if "remove" in record.actions else parts.keys()
         reports, absences = await self.exchanger.collect_reports(key, sites, SITE_REPLY_SECONDS)
@@ -93,4 +111,9 @@ class AtlasApi:
         status = get_atlas_status(record, progress, absences, delays, lost_parts, alignment_delay)
         if status.is_terminal and progress != stored:
             await self._table.store_progress(progress)
-        return atlas_api.AtlasView((*earlier_keys, key), status)
+        marks, copy_sites = record.marks, self.exchanger.list_copy_sites(key)
+        if status.state in ("succeeded", "failed") and not record.has_ended:
+            await self._table.store_records([AtlasRecord(record.signed_header, has_ended=True)])
+            await self.exchanger.exchange_parts(SITE_REPLY_SECONDS)
+            marks, copy_sites = marks | {"end"}, self.exchanger.list_copy_sites(key)
+        return atlas_api.AtlasView((*earlier_keys, key), status, marks, copy_sites)

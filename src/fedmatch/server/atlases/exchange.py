@@ -2,23 +2,25 @@
 
 import asyncio
 import logging
+import math
+import time
 from collections.abc import Collection
-from contextlib import suppress
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
+
+from msgspec.structs import replace
 
 from fedmatch.errors import FedmatchError, UnavailableError
+from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import messages
 from fedmatch.protocol.atlas import get_researcher_key, split_key
 from fedmatch.replication.atlas_verifier import verify_atlas
-from fedmatch.replication.ledger import LedgerError
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.server.atlases.table import AtlasTable
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.sites import SiteLink
 
 _LOGGER = logging.getLogger(__name__)
-_POLL_SECONDS = 0.5
-_RETRY_SECONDS = 2.0
+_RETRY_SECONDS, _MAX_RETRY_SECONDS = 2.0, 30.0
 _FIRST_PROTOCOL_VERSION = 5
 _Reply = TypeVar("_Reply")
 
@@ -29,21 +31,32 @@ def _describe_rejection(reply: object) -> str:
 
 async def _call_link(link: SiteLink, request: messages.AtlasMessage, reply_type: type[_Reply]) -> _Reply:
     if not isinstance(reply := await link.connection.call(request), reply_type):
-        raise UnavailableError(_describe_rejection(reply))
+        is_invalid = isinstance(reply, messages.Rejected) and reply.kind == "refused"
+        raise (SignatureError if is_invalid else UnavailableError)(_describe_rejection(reply))
     return reply
+
+
+class _Exchange(NamedTuple):
+    """The last complete exchange with a site."""
+
+    state: object
+    """The result of `_get_state` at its start."""
+    digests: dict[str, str]
+    """Of the parts that the site held at its end."""
+    pulled_servers: frozenset[str]
+    """Those with which the site had caught up."""
+    retry_time: float
+    """When it is repeated, if the site has not caught up with all the servers that it reaches."""
 
 
 class PartExchanger:
     def __init__(self, scheduler: Scheduler, verifier: RecordVerifier, table: AtlasTable) -> None:
         self._sites, self._members, self._verifier, self._table = scheduler.sites, scheduler.members, verifier, table
-        self._exchanged_states: dict[str, object] = {}
-        """For each site, the result of `_get_state` at the start of its last complete exchange."""
-        self._site_digests: dict[str, dict[str, str]] = {}
-        """The parts that each site held at the end of that exchange."""
-        self._pulled_generations: dict[str, object] = {}
-        """For each site, the last `AtlasTable.generation` in which the server had all parts of that site."""
+        self._server = scheduler.name
+        self._exchanges: dict[str, _Exchange] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._errors: dict[str, str] = {}
+        """For each site whose last exchange has failed, or has skipped an invalid part."""
 
     def describe_absence(self, site: str) -> str | None:
         """Return why `site` cannot be asked about an atlas, or None."""
@@ -66,75 +79,92 @@ class PartExchanger:
         return reply
 
     def _get_state(self, site: str) -> object:
-        """Return what decides whether an exchange is due, or None if none is possible or neither node has a part."""
+        """Return what decides whether an exchange is due, or None if none is possible."""
         if self.describe_absence(site):
             return None
-        link, change_count = self._sites.links[site], self._table.change_counts[site]
-        digest = link.status and link.status.atlas_digest
-        return (link.start_time, digest, change_count, self._table.generation) if digest or change_count else None
+        link, table = self._sites.links[site], self._table
+        return link.start_time, link.status and link.status.atlas_digest, table.change_counts[site], table.generation
 
-    def _is_due(self, site: str) -> bool:
-        return self._get_state(site) not in (None, self._exchanged_states.get(site))
+    def _is_due(self, site: str, end_time: float = -math.inf) -> bool:
+        """A repetition for the server's level counts if it is due by `end_time`."""
+        if (state := self._get_state(site)) is None or (status := self._sites.get_status(site)) is None:
+            return False
+        if (last := self._exchanges.get(site)) is None or last.state != state:
+            return True
+        return last.retry_time <= end_time and not last.pulled_servers.issuperset(status.servers)
 
-    def _start_exchanges(self, sites: Collection[str]) -> list[asyncio.Task[None]]:
+    def _start_exchanges(self, end_time: float) -> list[asyncio.Task[None]]:
+        """Return the due exchanges, except with sites whose last one has failed."""
+        for site, link in self._sites.links.items():
+            if link.status and link.status.version.protocol < _FIRST_PROTOCOL_VERSION:  # It has confirmed no write.
+                self._table.history.add_trusted_peer(site)
+        sites = [site for site in self._sites.links if self._is_due(site, end_time)]
         for site in sites:
-            if not self._is_due(site):
-                if (status := self._sites.get_status(site)) and not status.atlas_digest:
-                    self._pulled_generations[site] = self._table.generation
-            elif site not in self._tasks or self._tasks[site].done():
+            if site not in self._tasks or self._tasks[site].done():
                 self._tasks[site] = asyncio.create_task(self._exchange_until_equal(site))
-        return [self._tasks[site] for site in sites if self._is_due(site) and site not in self._errors]
+        return [self._tasks[site] for site in sites if site not in self._errors]
 
-    async def exchange_continuously(self) -> None:
-        while True:
-            with suppress(LedgerError):  # The scheduler reports it.
-                await self._table.refresh_index()
-                self._start_exchanges(list(self._sites.links))
-            await asyncio.sleep(_POLL_SECONDS)
+    async def start_due_exchanges(self) -> None:
+        await self._table.refresh_index()
+        self._start_exchanges(time.monotonic())
 
     async def exchange_parts(self, timeout_seconds: float) -> None:
-        """Wait for the exchanges that are due, except with sites whose last one has failed."""
         await self._table.refresh_index()
-        if tasks := self._start_exchanges(list(self._sites.links)):
+        if tasks := self._start_exchanges(math.inf):
             await asyncio.wait(tasks, timeout=timeout_seconds)
 
-    def is_caught_up(self) -> bool:
-        sites = self._sites.catch_up.known_sites - self._sites.catch_up.retired_sites
-        return all(self._pulled_generations.get(site) == self._table.generation for site in sites)
+    def get_link_levels(self, researcher: str) -> dict[str, messages.Level]:
+        servers = self._members.placement.get_holders(get_researcher_key(researcher))
+        return {site: self._table.history.get_link_level(site, servers) for site in self._sites.catch_up.known_sites}
 
-    def list_acknowledging_sites(self, key: str) -> set[str]:
+    def list_copy_sites(self, key: str) -> frozenset[str]:
         digests = self._table.entries[key].part_digests
-        return {site for site, digest in digests.items() if self._site_digests.get(site, {}).get(key) == digest}
+        return frozenset(s for s, last in self._exchanges.items() if last.digests.get(key, "") == digests.get(s))
 
     async def _exchange_until_equal(self, site: str) -> None:
-        while self._is_due(site):
-            state, generation = self._get_state(site), self._table.generation
-            try:
-                self._site_digests[site] = await self._exchange_parts(site, self._sites.links[site])
-            except FedmatchError as error:
-                if self._errors.get(site) != str(error):
-                    _LOGGER.warning("cannot exchange atlases with site %s: %s", site, error)
-                self._errors[site] = str(error)
-                await asyncio.sleep(_RETRY_SECONDS)
-                return
-            self._exchanged_states[site], self._pulled_generations[site] = state, generation
-            self._errors.pop(site, None)
+        try:
+            while link := self._sites.links.get(site):
+                self._exchanges[site] = await self._exchange_parts(site, link)
+                if not self._is_due(site):
+                    break
+        except FedmatchError as error:
+            self._note_error(site, error)
+            await asyncio.sleep(_RETRY_SECONDS)
 
-    async def _exchange_parts(self, site: str, link: SiteLink) -> dict[str, str]:
-        digests = (await _call_link(link, messages.ListAtlases(), messages.AtlasDigests)).digests
+    def _note_error(self, site: str, error: FedmatchError) -> None:
+        if self._errors.get(site) != str(error):
+            _LOGGER.warning("cannot exchange atlases with site %s: %s", site, error)
+        self._errors[site] = str(error)
+
+    async def _exchange_parts(self, site: str, link: SiteLink) -> _Exchange:
+        state, history, members = self._get_state(site), self._table.history, self._members
+        request = messages.ListAtlases(f"{members.membership.version}/{members.placement.digest}")
+        listing = await _call_link(link, request, messages.AtlasDigests)
+        digests, has_invalid_part = listing.digests, False
         own_digests = {key: entry.part_digests.get(site) for key, entry in self._table.entries.items()}
         for key in sorted(digests.keys() | own_digests.keys(), reverse=True):
-            is_held = self._members.is_holder(get_researcher_key(split_key(key)[0]))
-            if not is_held or digests.get(key) == own_digests.get(key):
-                continue
-            part = (await self._table.read_atlas(key)).parts.get(site) if own_digests.get(key) else None
-            reply = await _call_link(link, messages.MergeAtlas(key, part), messages.AtlasMerged)
-            if reply.record is not None:
-                await asyncio.to_thread(verify_atlas, self._verifier, reply.record, site)
-                await self._table.store_records([reply.record])
-            if stored := reply.record or part:
-                digests[key] = stored.digest
-        return digests
+            if digests.get(key) != own_digests.get(key) and members.is_holder(get_researcher_key(split_key(key)[0])):
+                try:
+                    digests |= await self._merge_part(site, link, key)
+                except SignatureError as error:  # As in a pull of runs, it must not stop the catch-up.
+                    self._note_error(site, error)
+                    has_invalid_part = True
+        if self._server not in listing.pulled_servers:
+            await _call_link(link, replace(request, is_exchanged=True), messages.AtlasDigests)
+        history.add_pull(site, pulled_servers := listing.pulled_servers | {self._server})
+        if not has_invalid_part:
+            self._errors.pop(site, None)
+        now = time.monotonic()  # The intervals double, so that the catch-up stays about linear in the links.
+        return _Exchange(state, digests, pulled_servers, now + min(now - link.start_time, _MAX_RETRY_SECONDS))
+
+    async def _merge_part(self, site: str, link: SiteLink, key: str) -> dict[str, str]:
+        """Return the digest of the part that `site` holds afterwards, by `key`."""
+        part = (await self._table.read_atlas(key)).parts.get(site) if key in self._table.entries else None
+        reply = await _call_link(link, messages.MergeAtlas(key, part), messages.AtlasMerged)
+        if reply.record is not None:
+            await asyncio.to_thread(verify_atlas, self._verifier, reply.record, site)
+            await self._table.store_records([reply.record])
+        return {key: stored.digest} if (stored := reply.record or part) else {}
 
     async def collect_reports(
         self, key: str, sites: Collection[str], timeout_seconds: float

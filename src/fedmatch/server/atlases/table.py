@@ -6,7 +6,8 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from fedmatch.errors import UnavailableError
-from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, split_key
+from fedmatch.protocol.atlas import AtlasMark, AtlasProgress, AtlasRecord, split_key
+from fedmatch.replication.quorum import PullHistory
 from fedmatch.server.scheduler import Scheduler
 
 _MAX_CACHED_COUNT = 4
@@ -16,7 +17,7 @@ _MAX_CACHED_COUNT = 4
 class AtlasEntry(NamedTuple):
     part_digests: dict[str, str]
     """For each site whose part the server has."""
-    is_removed: bool
+    marks: frozenset[AtlasMark]
 
 
 class LoadedAtlas(NamedTuple):
@@ -33,6 +34,9 @@ class AtlasTable:
         """For each site, how often one of its parts has changed."""
         self.generation: object = None
         """The state of the server for which `entries` were read."""
+        self.history = PullHistory()
+        """The exchanges of parts in this generation. It is replaced together with `entries`."""
+        self._progress_keys: set[str] = set()
         self._cache: dict[str, LoadedAtlas] = {}
         self._lock = asyncio.Lock()
 
@@ -42,15 +46,18 @@ class AtlasTable:
         async with self._lock:
             if generation != self.generation:
                 records = await self._worker.call(self._ledger.list_records, AtlasRecord)
+                self._progress_keys = {
+                    progress.key for progress in await self._worker.call(self._ledger.list_records, AtlasProgress)
+                }
                 self.entries.clear()
                 self._cache.clear()
                 for record in records:
                     await self._index_record(record)
-                self.generation = generation
+                self.generation, self.history = generation, PullHistory()
 
     async def _index_record(self, record: AtlasRecord) -> LoadedAtlas:
         atlas = LoadedAtlas(record, await asyncio.to_thread(record.split_parts))
-        entry = AtlasEntry({site: part.digest for site, part in atlas.parts.items()}, "remove" in record.actions)
+        entry = AtlasEntry({site: part.digest for site, part in atlas.parts.items()}, record.marks)
         if entry != self.entries.get(record.key):
             self.change_counts.update(entry.part_digests.keys())
         self.entries[record.key], self._cache[record.key] = entry, atlas
@@ -83,8 +90,13 @@ class AtlasTable:
             groups.setdefault(split_key(key)[1], []).append(key)
         return groups
 
+    def list_unreported_keys(self) -> list[str]:
+        """Return the newest versions that have ended, but whose final progress this server lacks."""
+        return [key for key, entry in self.entries.items() if entry.marks == {"end"} and key not in self._progress_keys]
+
     async def read_progress(self, key: str) -> AtlasProgress:
         return next(iter(await self._worker.call(self._ledger.list_records, AtlasProgress, key)), AtlasProgress(key))
 
     async def store_progress(self, progress: AtlasProgress) -> None:
         await self._worker.call(self._ledger.merge_records, [progress])
+        self._progress_keys.add(progress.key)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -39,6 +40,8 @@ class AtlasHandler:
         self._digests: dict[str, str] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._write_lock = asyncio.Lock()
+        self._pulled_servers = defaultdict[str, set[str]](set)
+        """By `ListAtlases.placement`."""
         self.digest = ""
         """For `SiteStatus.atlas_digest`."""
         for key in self._store.list_names():
@@ -53,6 +56,7 @@ class AtlasHandler:
     def _note_part(self, key: str, record: AtlasRecord | None) -> None:
         if record is None:
             self._digests.pop(key, None)
+            self._pulled_servers.clear()
         else:
             self._digests[key] = record.digest
         self.digest = compute_digest(msgspec.msgpack.encode(self._digests, order="deterministic"))
@@ -69,11 +73,15 @@ class AtlasHandler:
             task.cancel()
         self._tasks[record.key] = asyncio.create_task(self._runner.complete_part(record))
 
-    async def handle_message(self, message: messages.AtlasMessage) -> messages.AtlasReply | messages.Rejected:
+    async def handle_message(
+        self, message: messages.AtlasMessage, server: str
+    ) -> messages.AtlasReply | messages.Rejected:
         try:
             match message:
                 case messages.ListAtlases():
-                    return messages.AtlasDigests(dict(self._digests))
+                    pulled_servers = self._pulled_servers[message.placement]
+                    pulled_servers.update([server] if message.is_exchanged else ())
+                    return messages.AtlasDigests(dict(self._digests), frozenset(pulled_servers))
                 case messages.MergeAtlas():
                     record = await self._merge_part(message.key, message.record)
                     return messages.AtlasMerged(None if record == message.record else record)
@@ -84,7 +92,9 @@ class AtlasHandler:
                     delays = self._runner.list_delays(message.key)
                     alignment_delay = delays.pop(ALIGNMENT, None)
                     return messages.AtlasReport(progress, delays, alignment_delay)
-        except (SignatureError, NotFoundError) as error:
+        except SignatureError as error:
+            return messages.Rejected("refused", str(error))
+        except NotFoundError as error:
             return messages.Rejected("unavailable", str(error))
         except (FedmatchError, OSError) as error:
             _LOGGER.error("cannot read or write an atlas: %s", error)

@@ -283,7 +283,8 @@ class _Site:
             case messages.ComputeAtlasSummary() | messages.ComputePopulations():
                 return await self._atlas_sender.handle_message(message, link.name)
             case messages.ListAtlases() | messages.MergeAtlas() | messages.GetAtlasProgress():
-                return self._host.outbox.authorize_control_message(await self._atlases.handle_message(message))
+                atlas_reply = await self._atlases.handle_message(message, link.name)
+                return self._host.outbox.authorize_control_message(atlas_reply)
             case _ if isinstance(message, messages.RunMessage):
                 return await self._queue.handle_message(link.connection, message)
             case _:

@@ -1,0 +1,174 @@
+"""No two lost disks hide what a reply about an atlas has shown, and absent sites block as little as that allows."""
+
+import asyncio
+from contextlib import suppress
+from random import Random
+
+import pytest
+
+from fedmatch.atlas.client import IncompleteAtlasListError
+from fedmatch.errors import UnavailableError
+from tests.simulator.cluster.atlases import simulate_without_shards
+from tests.simulator.cluster.consortium import SITES
+from tests.simulator.cluster.scenario import STEP_SECONDS
+
+SERVERS = "server-1", "server-2", "server-3"
+
+
+async def read_state(scenario):
+    return (await scenario.call_client("get_atlas_status", "immune")).state
+
+
+async def complete_atlas(scenario):
+    scenario.consortium.start_node("shard-1")
+    assert (await scenario.call_client("wait_for_atlas", "immune", timeout_seconds=30)).state == "succeeded"
+
+
+@pytest.mark.parametrize("restored_servers", [SERVERS[:1], SERVERS[:2]])
+def test_servers_with_old_disks_do_not_hide_a_cancellation(restored_servers):
+    async def execute_schedule(scenario):
+        await scenario.call_client("submit_atlas", "immune", "label")
+        snapshots = await scenario.take_snapshots(*restored_servers)
+        scenario.kill_nodes("server-3")
+        await scenario.call_client("cancel_atlas", "immune")
+        scenario.kill_nodes("server-2", *SITES)
+        await scenario.restart_nodes(*restored_servers, snapshots=snapshots)
+        await scenario.restart_nodes("server-3")
+        with pytest.raises(UnavailableError, match="server-1 has not caught up with protein-1, rna-1, rna-2"):
+            await read_state(scenario)
+        await scenario.restart_nodes(*SITES, "server-2")
+        assert await read_state(scenario) == "cancelled"
+
+    simulate_without_shards(execute_schedule, 3)
+
+
+def test_server_that_has_pulled_only_a_restored_site_does_not_hide_a_cancellation():
+    async def execute_schedule(scenario):
+        await scenario.call_client("submit_atlas", "immune", "label", datasets=SITES[:2])
+        snapshots = await scenario.take_snapshots("server-1", SITES[0])
+        scenario.kill_nodes("server-3", SITES[1])
+        await scenario.call_client("cancel_atlas", "immune")
+        scenario.kill_nodes("server-2", "server-1", SITES[0])
+        await scenario.restart_nodes("server-1", SITES[0], snapshots=snapshots)
+        await scenario.restart_nodes("server-3", SITES[1])
+        with pytest.raises(UnavailableError, match="server-2 has not answered"):
+            await read_state(scenario)
+        await scenario.restart_nodes("server-2")
+        assert await read_state(scenario) == "cancelled"
+
+    simulate_without_shards(execute_schedule, 3)
+
+
+def test_servers_that_have_lost_the_end_report_no_earlier_state_and_regain_it_unasked():
+    async def execute_schedule(scenario):
+        await scenario.call_client("submit_atlas", "immune", "label")
+        snapshots = await scenario.take_snapshots(*SERVERS)
+        await complete_atlas(scenario)
+        scenario.kill_nodes(SITES[1])
+        await scenario.restart_nodes(*SERVERS, snapshots=snapshots)
+        with pytest.raises(UnavailableError, match="has ended, but its outcome has to be reported again by rna-1"):
+            await read_state(scenario)
+        await scenario.restart_nodes(SITES[1])
+        scenario.kill_nodes(*SITES)
+        assert await read_state(scenario) == "succeeded"
+
+    simulate_without_shards(execute_schedule, 3)
+
+
+def test_ended_atlas_needs_no_site_and_any_two_servers_that_have_caught_up():
+    async def execute_schedule(scenario):
+        await scenario.call_client("submit_atlas", "immune", "label")
+        await complete_atlas(scenario)
+        await scenario.restart_nodes("server-1")
+        scenario.kill_nodes("server-2", *SITES)
+        assert await read_state(scenario) == "succeeded"
+
+    simulate_without_shards(execute_schedule, 3)
+
+
+def test_status_shows_no_command_that_a_single_server_holds():
+    async def execute_schedule(scenario):
+        await scenario.call_client("submit_atlas", "immune", "label")
+        with scenario.separate_nodes(["server-1"], SITES):
+            client = scenario.consortium.create_client("client")
+            read_record = client._atlases._servers.read_record
+
+            def read_and_separate(key):
+                record = read_record(key)
+                scenario.consortium.block_routes([("client", server) for server in SERVERS[1:]])
+                return record
+
+            client._atlases._servers.read_record = read_and_separate
+            with pytest.raises(UnavailableError, match="not confirmed"):
+                await scenario.consortium.start_researcher("client", client.cancel_atlas, "immune")
+            scenario.consortium.block_routes([("client", server) for server in SERVERS[1:]], -1)
+            assert await read_state(scenario) == "cancelled"
+            scenario.kill_nodes("server-1")
+        assert await read_state(scenario) == "cancelled"
+
+    simulate_without_shards(execute_schedule, 3)
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_site_that_is_absent_while_all_servers_restart_blocks_only_a_complete_list(server_count):
+    async def execute_schedule(scenario):
+        await scenario.call_client("submit_atlas", "immune", "label")
+        scenario.kill_nodes(SITES[2])
+        await scenario.restart_nodes(*SERVERS[:server_count])
+        assert await read_state(scenario) == "paused"
+        await scenario.call_client("update_atlas", "immune", drop=SITES[2])
+        await complete_atlas(scenario)
+        await scenario.call_client("submit_atlas", "other", "label")
+        with pytest.raises(IncompleteAtlasListError, match="has not caught up with rna-2") as refusal:
+            await scenario.call_client("list_atlases")
+        assert [status.name for status in refusal.value.statuses] == ["other", "immune"]
+        with pytest.raises(UnavailableError, match="atlas third is unknown, but an absent node may hold it"):
+            await scenario.call_client("get_atlas_status", "third")
+
+    simulate_without_shards(execute_schedule, server_count)
+
+
+def test_command_needs_three_servers_or_half_of_the_sites():
+    async def execute_schedule(scenario):
+        await scenario.call_client("submit_atlas", "immune", "label")
+        scenario.kill_nodes("server-3", *SITES[1:])
+        with pytest.raises(UnavailableError, match="it has not been stored by rna-1, rna-2, server-3"):
+            await scenario.call_client("cancel_atlas", "immune")
+        await scenario.restart_nodes("server-3")
+        assert (await scenario.call_client("cancel_atlas", "immune")).state == "cancelled"
+
+    simulate_without_shards(execute_schedule, 3)
+
+
+def simulate_two_losses(seed):
+    """Return whether a status was given before all nodes had returned."""
+    random, nodes, states = Random(seed), [*SERVERS, *SITES], []
+
+    async def execute_schedule(scenario):
+        await scenario.call_client("submit_atlas", "immune", "label", datasets=SITES[: random.choice((2, 3))])
+        snapshots = await scenario.take_snapshots(*nodes)
+        while True:
+            await scenario.keep_running(*(writers := random.sample(nodes, random.choice((3, 4, 5)))))
+            with suppress(UnavailableError):
+                await scenario.call_client("cancel_atlas", "immune")
+                break
+        losses = random.sample(writers, 2)
+        scenario.kill_nodes(*losses)
+        for name in losses:
+            scenario.consortium.revert_to_snapshot(name, snapshots[name])
+        for step_index in range(3):
+            survivors = [name for name in writers if name not in losses and random.random() < 0.2 * step_index]
+            await scenario.keep_running(*losses, *survivors, *(name for name in nodes if name not in writers))
+            with suppress(UnavailableError):
+                states.append(await read_state(scenario))
+        assert set(states) <= {"cancelled"}
+        await scenario.keep_running(*nodes)
+        await asyncio.sleep(STEP_SECONDS)
+        assert await read_state(scenario) == "cancelled"
+
+    simulate_without_shards(execute_schedule, 3)
+    return bool(states)
+
+
+def test_no_two_losses_among_the_confirming_nodes_hide_a_cancellation():
+    assert set(map(simulate_two_losses, range(6))) == {False, True}
