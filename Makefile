@@ -45,13 +45,16 @@ bench-scale: setup
 bench-site: setup
 	@$(BIN)/python -m benchmarks.site_rate $(ARGS)
 
-# Lists the kernels that a first match compiles, so that it can compile them on all cores instead.
+# Lists the kernels that a first match or atlas compiles, so that they can be compiled on all cores instead.
+# The data is generated with the usual cache, so that the list omits the generator.
+KERNEL_ATLAS = $(BIN)/python -m benchmarks.atlas --directory $$directory/cluster --sites 2 --min-cells 5000 \
+	--max-cells 5000 --shards 1 --no-kills
 kernels: $(INSTALLED)
-	directory=$$(mktemp -d) && export NUMBA_CACHE_DIR=$$directory && echo '[]' > src/fedmatch/deploy/kernels.json && \
-		$(BIN)/fedmatch simulate --cells 5000 --output $$directory/data && rm -r $$directory/*_* && \
+	directory=$$(mktemp -d) && $(BIN)/fedmatch simulate --cells 5000 --output $$directory/data && $(KERNEL_ATLAS) && \
+		export NUMBA_CACHE_DIR=$$directory/cache && echo '[]' > src/fedmatch/deploy/kernels.json && \
 		$(BIN)/fedmatch match --protein $$directory/data/protein.h5ad --rna $$directory/data/rna.h5ad \
-			--output $$directory/result && \
-		$(BIN)/python -m fedmatch.deploy.warm_up $$directory && rm -r $$directory
+			--output $$directory/result && $(KERNEL_ATLAS) && \
+		$(BIN)/python -m fedmatch.deploy.warm_up $$NUMBA_CACHE_DIR && rm -r $$directory
 
 accuracy: setup
 	@$(BIN)/python -m benchmarks.accuracy $(ARGS)
