@@ -54,7 +54,7 @@ SINGLE_RUN_COUNT = 3
 _ROLES = ("site", "server", "shard")
 
 
-def parse_arguments(description: str) -> argparse.Namespace:
+def create_parser(description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--directory", type=Path, help="keeps the prepared cluster, whose sizes later calls reuse")
     add_size_arguments(parser)
@@ -66,7 +66,7 @@ def parse_arguments(description: str) -> argparse.Namespace:
     parser.add_argument("--seed", type=int, nargs="+", default=DEFAULT_SEEDS, help="one burst of site pairs for each")
     parser.add_argument("--wide-area", action="store_true", help="give each site 100 Mbit/s and 40 ms round trips")
     parser.add_argument("--flush-delay", type=float, default=0.0, help="seconds added to the busiest site's flushes")
-    return parser.parse_args()
+    return parser
 
 
 def prepare_cluster(directory: Path, arguments: argparse.Namespace) -> LocalCluster:
@@ -239,7 +239,7 @@ def open_cluster(arguments: argparse.Namespace) -> Iterator[LocalCluster]:
 
 
 def main() -> int:
-    arguments = parse_arguments(__doc__)
+    arguments = create_parser(__doc__).parse_args()
     with open_cluster(arguments) as cluster:
         scorer = ResultScorer(cluster.directory)
         bursts = [measure_burst(cluster, scorer, seed, arguments) for seed in arguments.seed]

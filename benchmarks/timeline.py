@@ -15,7 +15,7 @@ from dataclasses import astuple, dataclass
 
 import numpy as np
 
-from benchmarks.burst import SINGLE_RUN_COUNT, check_records, open_cluster, parse_arguments, plan_burst
+from benchmarks.burst import SINGLE_RUN_COUNT, check_records, create_parser, open_cluster, plan_burst
 from benchmarks.load import RunResult, execute_runs
 from benchmarks.scoring import ResultScorer
 from benchmarks.thread_states import WORKERS_SUFFIX, Sample, compute_time_shares, sample_threads
@@ -204,7 +204,7 @@ def print_timeline(cluster: LocalCluster, scorer: ResultScorer, seed: int, argum
 
 
 def main() -> int:
-    arguments = parse_arguments(__doc__)
+    arguments = create_parser(__doc__).parse_args()
     with open_cluster(arguments) as cluster:
         scorer = ResultScorer(cluster.directory)
         return int(not all(print_timeline(cluster, scorer, seed, arguments) for seed in arguments.seed))

@@ -3,8 +3,8 @@
 import asyncio
 import multiprocessing
 import socket
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -69,19 +69,27 @@ def _run_relay(*arguments) -> None:
 
 
 @contextmanager
+def start_relay(
+    urls: Sequence[str], round_trip_seconds: float, bits_per_second: float
+) -> Iterator[tuple[int, dict[str, int]]]:
+    """Yield the id of a relay process, and its loopback port for each of `urls`."""
+    with ExitStack() as stack:
+        listeners = {url: stack.enter_context(socket.create_server(("127.0.0.1", 0))) for url in urls}
+        arguments = (listeners, round_trip_seconds, bits_per_second)
+        relay = multiprocessing.get_context("spawn").Process(target=_run_relay, args=arguments, daemon=True)
+        relay.start()
+        stack.callback(relay.kill)
+        yield relay.pid, {url: listener.getsockname()[1] for url, listener in listeners.items()}
+
+
+@contextmanager
 def limit_link(site_directory: Path, round_trip_seconds: float, bits_per_second: float) -> Iterator[None]:
     """Point the site's configuration at a relay process. Start the site inside this context."""
     config = load_node_config(site_directory)
-    listeners = {server.url: socket.create_server(("127.0.0.1", 0)) for server in config.servers}
-    servers = [replace(s, url=f"https://127.0.0.1:{listeners[s.url].getsockname()[1]}") for s in config.servers]
-    arguments = (listeners, round_trip_seconds, bits_per_second)
-    relay = multiprocessing.get_context("spawn").Process(target=_run_relay, args=arguments, daemon=True)
-    relay.start()
-    write_node_config(site_directory, replace(config, servers=tuple(servers)))
-    try:
-        yield
-    finally:
-        write_node_config(site_directory, config)
-        relay.terminate()
-        for listener in listeners.values():
-            listener.close()
+    with start_relay([server.url for server in config.servers], round_trip_seconds, bits_per_second) as (_, ports):
+        servers = [replace(server, url=f"https://127.0.0.1:{ports[server.url]}") for server in config.servers]
+        write_node_config(site_directory, replace(config, servers=tuple(servers)))
+        try:
+            yield
+        finally:
+            write_node_config(site_directory, config)
