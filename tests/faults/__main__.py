@@ -12,6 +12,7 @@ On one machine:
 - `catch-up` gets a twentieth as many, one at a time, after which only outdated nodes can answer.
 - `volumes` gets a tenth as many power losses and full disks. It needs root, and is left out otherwise.
 - `atlases` gets an eighth as many faults of single nodes, while a researcher submits, cancels and updates atlases.
+- `workers` gets a sixth as many: those of remote workers, which every site has, and some of their sites.
 
 On separate machines, from the repository's root, with node directories from `fedmatch.deploy.nodes.create_nodes`:
 
@@ -54,6 +55,7 @@ from tests.faults.injector import (
     ALL_FAULTS,
     CATCH_UP_KINDS,
     MEMBERSHIP_CHANGES,
+    REMOTE_WORKER_KINDS,
     STALL_FAULTS,
     VOLUME_KINDS,
     create_faults,
@@ -61,13 +63,17 @@ from tests.faults.injector import (
 from tests.faults.scenarios import SCENARIOS
 from tests.faults.volumes import can_mount_volumes
 
-_FAULT_DIVISORS = {"large": 6, "membership": 3, "catch-up": 20, "volumes": 10, "atlases": 8}
+_FAULT_DIVISORS = {"large": 6, "membership": 3, "catch-up": 20, "volumes": 10, "atlases": 8, "workers": 6}
 _LARGE_RUN_FAULTS = tuple((kind, role) for kind, role in ALL_FAULTS if role == "shard" or kind in ("kill", "stop"))
 _MEMBERSHIP_FAULTS = (
     *MEMBERSHIP_CHANGES * 2,
     *((kind, role) for kind, role in ALL_FAULTS if role == "server" or kind in ("kill", "stop", "partition")),
     *((kind, "site") for kind, scenario in SCENARIOS.items() if scenario.server_count != 0),
     *((kind, "site") for kind in ("withdrawal-during-run", "restored-disk-and-mirror", "empty-disk-and-mirror")),
+)
+_FAULTS_WITH_REMOTE_WORKERS = (
+    *REMOTE_WORKER_KINDS * 3,
+    *((kind, "site") for kind in ("kill", "stop", "empty-disk", "corrupt-dataset-while-serving")),
 )
 
 
@@ -125,6 +131,7 @@ def create_experiments(options):
         ),
         "volumes": small._replace(faults=draw_faults(VOLUME_KINDS, counts["volumes"]), concurrency=8),
         "atlases": small._replace(faults=draw_faults(ATLAS_FAULTS, counts["atlases"]), concurrency=3),
+        "workers": small._replace(faults=draw_faults(_FAULTS_WITH_REMOTE_WORKERS, counts["workers"]), concurrency=12),
     }
     return {name: experiment for name, experiment in experiments.items() if experiment.faults}
 
@@ -145,7 +152,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--only", choices=("burst", *_FAULT_DIVISORS), help="give all faults to one cluster")
     parser.add_argument("--skip-volumes", action="store_true", help="omit the cluster `volumes`, which needs root")
-    kinds = sorted(dict(ALL_FAULTS + MEMBERSHIP_CHANGES + CATCH_UP_KINDS + VOLUME_KINDS))
+    kinds = sorted(dict(ALL_FAULTS + MEMBERSHIP_CHANGES + CATCH_UP_KINDS + VOLUME_KINDS + REMOTE_WORKER_KINDS))
     parser.add_argument("--kind", choices=kinds, action="append", help="inject only these kinds")
     parser.add_argument("--defect", choices=DEFECTS, action="append", default=[], help="plant it in the nodes")
     parser.add_argument("--interval-seconds", type=float, default=0.8, help="mean time between faults")
@@ -169,6 +176,8 @@ def main():
     required_totals += ["moved_requests"] * ("membership" in experiments and not options.kind)
     if "burst" in experiments and len(experiments["burst"].faults) >= 2 * len(ALL_FAULTS) and not options.kind:
         required_totals += [*OPERATION_TOTALS, "worker_faults"]
+    if "workers" in experiments and len(experiments["workers"].faults) >= len(_FAULTS_WITH_REMOTE_WORKERS):
+        required_totals += ["remote_calls", "workers_with_withdrawn_data"] * (not options.kind)
     directory = (options.directory or Path(tempfile.mkdtemp(prefix="fedmatch-faults-"))).absolute()
     print(f"The records and logs are written to {directory}", file=sys.stderr, flush=True)
     exit_code = print_report(run_experiments(experiments, directory), required_totals=required_totals)

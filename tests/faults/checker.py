@@ -15,6 +15,7 @@ from tests.faults.checks import CHECKS
 from tests.faults.checks.atlases import ATLAS_CHECKS, list_atlas_events
 from tests.faults.checks.copies import list_moved_requests
 from tests.faults.checks.stalls import list_overdue_replies
+from tests.faults.checks.workers import WORKER_CHECKS, list_holders_of_withdrawn_data, list_remote_worker_faults
 from tests.faults.history import History
 from tests.faults.record import load_record
 from tests.faults.researcher import Job
@@ -28,7 +29,7 @@ _MID_ROUND_SECONDS = 0.5
 def find_violations(history):
     """Return the distinct violations of each check that has any."""
     checks = ATLAS_CHECKS if list_atlas_events(history) else CHECKS
-    violations = {check.__name__: list(dict.fromkeys(check(history))) for check in checks}
+    violations = {check.__name__: list(dict.fromkeys(check(history))) for check in [*checks, *WORKER_CHECKS]}
     if checks is CHECKS and not any(
         status["state"] == "succeeded" and not history.plans[run]["is_reference"]
         for run, status in history.outcomes.items()
@@ -93,7 +94,10 @@ def count_coverage(history):
         confirmed_withdrawals=sum(event["is_confirmed"] for event in history.list_events("injector", "withdrawal")),
         membership_changes=len(history.final_memberships) - 1,
         moved_requests=sum(1 for _ in list_moved_requests(history)),
-        worker_faults=sum(fault["kind"].endswith("-worker") for fault in history.faults),
+        worker_faults=sum(fault["kind"] in ("killed-worker", "stopped-worker") for fault in history.faults),
+        remote_worker_faults=len(list_remote_worker_faults(history)),
+        remote_calls=len(history.list_events("worker", "executed")),
+        workers_with_withdrawn_data=sum(1 for _ in list_holders_of_withdrawn_data(history)),
         runs_lost_with_all_copies=sum(
             history.was_lost_with_all_copies(r)
             for r in run_ids.difference(history.confirmations["remove"], *history.final_lists.values())

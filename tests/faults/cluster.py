@@ -52,6 +52,7 @@ class RecordedNode:
         self.record_path = record_directory / f"{self.name}.jsonl"
         self.payload_path = record_directory / f"{self.name}.payloads" if records_payloads else None
         self.process, self._launcher, self.volumes = None, launcher, []
+        self.remote_workers = []
         # The record passes through another process, because a node with a file size limit could not write it.
         with self.record_path.open("ab") as record:
             self._record_copier = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=record)

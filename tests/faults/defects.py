@@ -126,6 +126,12 @@ def encode_cell_indices():
     compute_step, EncodedModel._compute_step = EncodedModel._compute_step, compute_leaking_step
 
 
+def keep_worker_memory():
+    from fedmatch.site.daemon.workers.pool import WorkerPool
+
+    WorkerPool.replace_workers = lambda pool, dataset_digests: None
+
+
 DEFECTS = {
     "ignore-cancellations": (ignore_cancellations, ("server",)),
     "confirm-without-site": (confirm_without_site, ("server",)),
@@ -135,6 +141,7 @@ DEFECTS = {
     "skip-result-flushes": (skip_result_flushes, ("site",)),
     "skip-mirror-log-flushes": (skip_mirror_log_flushes, ("site",)),
     "ignore-full-volumes": (ignore_full_volumes, ("site",)),
+    "keep-worker-memory": (keep_worker_memory, ("site",)),
     "encode-cell-indices": (encode_cell_indices, ("site",)),
 }
 """The function of each defect, and the roles that it applies to."""

@@ -8,9 +8,10 @@ from typing import NamedTuple
 from tests.faults.cluster import RecordedCluster, list_site_names, start_module
 from tests.faults.collector import collect_audit_log, collect_inventory
 from tests.faults.defects import DEFECTS_FILE_NAME
-from tests.faults.injector import VOLUME_KINDS, Injector
+from tests.faults.injector import REMOTE_WORKER_KINDS, VOLUME_KINDS, Injector
 from tests.faults.load import create_jobs
 from tests.faults.record import RecordWriter
+from tests.faults.remote_worker_faults import start_remote_workers, wait_for_workers
 from tests.faults.worker_faults import SITES_WITH_WORKERS, WORKER_FAULTS, set_worker_count
 
 ROUND_DEADLINE_SECONDS = 5.0
@@ -102,12 +103,16 @@ def run_experiment(experiment, directory):
         collect_exports("--references")
         print_stage(f"injecting {len(experiment.faults)} faults")
         injector.save_reference_state()
+        if not set(REMOTE_WORKER_KINDS).isdisjoint(experiment.faults):  # The references have run without them.
+            start_remote_workers(cluster, stack)
         load = start_tool("client", *load_arguments)
         injector.inject_faults(experiment)
         print_stage("waiting for the runs in flight")
         load.terminate()
         injector.confirm_withdrawals_until_exit(load)
         wait_for_tool(load)
+        for site in sites:
+            wait_for_workers(site)
         print_stage("exporting every result")
         collect_exports()
         injector.restart_exited_nodes()

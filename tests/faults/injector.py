@@ -19,6 +19,7 @@ from tests.faults.file_datasets import prepare_file_dataset
 from tests.faults.gate import list_held_messages
 from tests.faults.membership_faults import MEMBERSHIP_FAULTS, MEMBERSHIP_SCENARIOS, copy_membership_if_needed
 from tests.faults.node_faults import NODE_FAULTS, Fault
+from tests.faults.remote_worker_faults import REMOTE_WORKER_FAULTS, REMOTE_WORKER_SCENARIOS
 from tests.faults.researcher import Researcher
 from tests.faults.scenarios import SCENARIOS, Scenario
 from tests.faults.steward import Steward
@@ -38,8 +39,11 @@ ALL_FAULTS = _list_kinds(NODE_FAULTS | STORAGE_FAULTS | WORKER_FAULTS, SCENARIOS
 MEMBERSHIP_CHANGES = tuple((kind, "server") for kind in MEMBERSHIP_FAULTS | MEMBERSHIP_SCENARIOS)
 CATCH_UP_KINDS = _list_kinds({}, CATCH_UP_SCENARIOS)
 VOLUME_KINDS = _list_kinds(VOLUME_FAULTS, VOLUME_SCENARIOS)
-_SINGLE_NODE_FAULTS = NODE_FAULTS | STORAGE_FAULTS | WORKER_FAULTS | MEMBERSHIP_FAULTS | VOLUME_FAULTS
-_SCENARIOS = SCENARIOS | MEMBERSHIP_SCENARIOS | CATCH_UP_SCENARIOS | VOLUME_SCENARIOS
+REMOTE_WORKER_KINDS = _list_kinds(REMOTE_WORKER_FAULTS, REMOTE_WORKER_SCENARIOS)
+_SINGLE_NODE_FAULTS = (
+    NODE_FAULTS | STORAGE_FAULTS | WORKER_FAULTS | MEMBERSHIP_FAULTS | VOLUME_FAULTS | REMOTE_WORKER_FAULTS
+)
+_SCENARIOS = SCENARIOS | MEMBERSHIP_SCENARIOS | CATCH_UP_SCENARIOS | VOLUME_SCENARIOS | REMOTE_WORKER_SCENARIOS
 STALL_FAULTS = (
     ("hung-solver", "shard"),
     ("frozen-volume", "server"),
