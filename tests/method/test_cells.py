@@ -8,10 +8,11 @@ import pytest
 
 from fedmatch.lineages.reasons import LINEAGE_CONFLICT, NO_COUNTERPART
 from fedmatch.method.directions import decode_directions
+from fedmatch.method.site import groups
 from fedmatch.method.site.cells import CellChoices, Part
 from fedmatch.method.site.confidence import collect_evidence, compute_code_scores
 from fedmatch.method.site.exemplars import select_exemplars
-from fedmatch.method.site.partners import PAIR_NUMBER, build_partner_table
+from fedmatch.method.site.partners import build_partner_table
 from fedmatch.protocol.spec import SIDES
 from tests.method.cell_reference import compare_cells, compute_scores, get_cell_metacells
 from tests.method.harness import replace_arrays
@@ -25,7 +26,7 @@ def get_final_state(run, side):
 
 def find_exemplar_pairs(state, pair_metacells):
     table = build_partner_table(state, pair_metacells, pair_metacells.max() + 1)
-    return table[select_exemplars(table, pair_metacells), PAIR_NUMBER] - 1
+    return table["pair_number"][select_exemplars(table, pair_metacells)] - 1
 
 
 def collect_evidence_without_limits(*arguments):
@@ -40,10 +41,12 @@ def check_cells(dataset, state, pair_metacells, masks):
     with mock.patch("fedmatch.method.site.cells.collect_evidence", collect_evidence_without_limits):
         numbers, codes = unmasked.judge_cells(state["support"] > 0)
     cells, pairs = np.arange(len(numbers)), numbers.astype(int) - 1
-    expected = compare_cells(dataset, state, pair_metacells, find_exemplar_pairs(state, pair_metacells), masks)
-    losses = np.where(expected.is_candidate, expected.utilities, -np.inf).max(axis=1) - expected.utilities[cells, pairs]
-    assert expected.is_candidate[cells, pairs].mean() > 0.99  # Rounding can exchange the last exemplar.
-    assert np.mean(losses == 0) > 0.85
+    bounds = np.column_stack([dataset.metacell_offsets[:-1], dataset.metacell_offsets[1:]])
+    offsets = groups.find_group_offsets(dataset.metacell_populations + 256 * masks.astype(int), bounds)
+    expected = compare_cells(dataset, state, pair_metacells, find_exemplar_pairs(state, pair_metacells), masks, offsets)
+    losses = np.where(expected.is_certain, expected.utilities, -np.inf).max(axis=1) - expected.utilities[cells, pairs]
+    assert expected.is_candidate[cells, pairs].mean() > 0.99  # Rounding can exchange the last candidate.
+    assert np.mean(losses <= 0) > 0.85
     assert np.quantile(losses, 0.995) < 0.01
     similarities = expected.similarities[cells, pairs]
     np.testing.assert_allclose(
@@ -60,8 +63,16 @@ def check_cells(dataset, state, pair_metacells, masks):
     expected_codes = np.select([is_matched, has_counterpart], [codes.astype(int), LINEAGE_CONFLICT], NO_COUNTERPART)
     np.testing.assert_array_equal(judged_numbers[is_clear], (numbers * is_matched)[is_clear])
     np.testing.assert_array_equal(judged_codes[is_clear], expected_codes[is_clear])
+    return expected, pairs
 
 
+@pytest.fixture(params=[1, 8])
+def group_size(request, monkeypatch):
+    if request.param > 1:
+        monkeypatch.setattr(groups, "_MIN_GROUP_COUNT", 1)
+
+
+@pytest.mark.usefixtures("group_size")
 @pytest.mark.parametrize("pair_step", [1, 9, 1000])
 @pytest.mark.parametrize("side", SIDES)
 def test_cells_match_the_reference(small_case, small_run, side, pair_step):
@@ -71,6 +82,32 @@ def test_cells_match_the_reference(small_case, small_run, side, pair_step):
     check_cells(dataset, state, pair_metacells, np.zeros(dataset.metacell_count, np.uint16))
 
 
+@pytest.mark.usefixtures("group_size")
+@pytest.mark.parametrize("side", SIDES)
+def test_cells_lose_little_by_few_candidates_and_an_estimated_length(small_case, small_run, side):
+    dataset, state = small_case.datasets[SIDES.index(side)], get_final_state(small_run, side)
+    masks = np.zeros(dataset.metacell_count, np.uint16)
+    expected, pairs = check_cells(dataset, state, small_run.models[side].get_pair_metacells(state), masks)
+    cells, starts = np.arange(len(pairs)), dataset.metacell_offsets[:-1]
+    utilities = np.where(expected.is_pooled, expected.utilities, -np.inf)
+    metacell_pairs = np.add.reduceat(utilities, starts).argmax(axis=1)[get_cell_metacells(dataset)]
+    cell_loss, metacell_loss = (
+        (utilities.max(axis=1) - expected.utilities[cells, rows]).mean() for rows in (pairs, metacell_pairs)
+    )
+    assert cell_loss < 0.15 * metacell_loss
+    errors = (expected.similarities - expected.exact_similarities)[cells, pairs]
+    assert abs(errors.mean()) < 0.005
+    assert errors.std() < 0.04
+
+
+def test_groups_end_at_another_key_and_at_omitted_cells(monkeypatch):
+    monkeypatch.setattr(groups, "_MIN_GROUP_COUNT", 4)
+    starts = 10 * np.r_[0:10, 11:15]
+    offsets = groups.find_group_offsets(np.repeat([5, 6, 5], [1, 1, 12]), np.column_stack([starts, starts + 10]))
+    assert offsets.tolist() == [0, 1, 2, 6, 10, 14]
+
+
+@pytest.mark.usefixtures("group_size")
 @pytest.mark.parametrize("component_count", [13, 50])
 def test_uneven_metacells_with_lineages_match_the_reference(small_case, small_run, component_count):
     """Meta-cells have from 1 to over 300 unrelated cells, and some of the populations have no support."""

@@ -11,9 +11,12 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from numba import types
+import numpy as np
+from numba import from_dtype, types
 
 from fedmatch.numerics.kernel_cache import read_cached_signature
+
+_RECORD_KEY = "record"
 
 
 class ModuleKernels(msgspec.Struct, frozen=True, array_like=True):
@@ -28,6 +31,8 @@ def _describe_type(value: Any) -> Any:
     if isinstance(value, types.BaseTuple):
         owner = getattr(value, "instance_class", None)
         return {f"{owner.__module__}:{owner.__qualname__}" if owner else "": list(map(_describe_type, value.types))}
+    if isinstance(value, types.Record):
+        return {_RECORD_KEY: value.dtype.descr}
     if getattr(types, value.name, None) != value:
         raise TypeError(f"the type {value} has no description")
     return value.name
@@ -43,6 +48,8 @@ def _create_type(description: Any) -> Any:
     if isinstance(description, list):
         return types.Array(_create_type(description[0]), *description[1:])
     ((owner, items),) = description.items()
+    if owner == _RECORD_KEY:
+        return from_dtype(np.dtype(list(map(tuple, items))))
     return types.BaseTuple.from_types(
         list(map(_create_type, items)), _find_attribute(*owner.split(":")) if owner else None
     )

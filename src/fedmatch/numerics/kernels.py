@@ -10,6 +10,7 @@ from typing import Any, TypeVar, cast
 
 import numpy as np
 from numba import njit
+from numpy.typing import DTypeLike
 
 from fedmatch.arrays import Array
 from fedmatch.numerics.kernel_cache import KernelCache
@@ -39,7 +40,12 @@ def compile_inlined(function: _Function) -> _Function:
     return cast(_Function, njit(no_cfunc_wrapper=True, **options)(function))
 
 
-def allocate_aligned(shape: tuple[int, ...], data_type: type) -> Array:
+def compile_expanded(function: _Function) -> _Function:
+    """Like `compile_inlined`, but LLVM optimises it only in each caller, where its arrays may have constant shapes."""
+    return cast(_Function, njit(inline="always")(function))
+
+
+def allocate_aligned(shape: tuple[int, ...], data_type: DTypeLike) -> Array:
     """Return an uninitialised array that starts on a cache line, so that no vector load spans two lines."""
     byte_count = prod(shape) * np.dtype(data_type).itemsize
     storage = np.empty(byte_count + 64, np.uint8)

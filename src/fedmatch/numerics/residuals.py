@@ -73,3 +73,10 @@ def encode_residuals(cells: Array, scales: Array, offsets: Array, centers: Array
     )
     _encode_residuals(freeze_array(cells, np.int16), factors, freeze_array(offsets, np.int64), centers, words)
     return words
+
+
+def decode_levels(residuals: Array) -> Array:
+    """Return float32[cell, COMPONENT_COUNT]: the levels of `residuals` minus `MIDDLE_LEVEL`."""
+    shifts = np.array([0, 16, 4, 20, 8, 24, 12, 28], np.int32)
+    levels = residuals[:, : WORD_COUNT - 1, None] >> shifts & 15
+    return levels.reshape(len(residuals), COMPONENT_COUNT).astype(np.float32) - np.float32(MIDDLE_LEVEL)

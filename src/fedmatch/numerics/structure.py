@@ -12,7 +12,7 @@ from fedmatch.numerics.graph import Graph
 from fedmatch.numerics.linear_algebra import compute_whitening
 from fedmatch.numerics.vectors import average_groups, compute_mean, compute_row_dots, transform_rows
 
-_POPULATION_COUNT = 64
+POPULATION_COUNT = 64
 """Finer than cell types, so that a population is rarely mixed; 40 lost rare types."""
 _MIN_POPULATION_SIZE = 3
 """The mean number of meta-cells in a population of a small dataset."""
@@ -41,7 +41,7 @@ def compute_masses(points: Array) -> Array:
 
 
 def _find_populations(points: Array, masses: Array) -> Array:
-    count = min(_POPULATION_COUNT, max(len(points) // _MIN_POPULATION_SIZE, 1))
+    count = min(POPULATION_COUNT, max(len(points) // _MIN_POPULATION_SIZE, 1))
     return cluster_rows(points, masses, count)
 
 

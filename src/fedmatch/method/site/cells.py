@@ -1,4 +1,4 @@
-"""The cell-level result, in three passes: the meta-cells' candidates, the cells' choices, and their confidence."""
+"""The cell-level result, in two passes over chunks of cells: their choices, and the confidence in those."""
 
 from collections.abc import Callable, Iterable
 from concurrent.futures import Executor
@@ -6,15 +6,17 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fedmatch.arrays import Array, Arrays, release_pages
+from fedmatch.arrays import Array, Arrays, list_ranges, release_pages
 from fedmatch.lineages.names import FULL_MASK
 from fedmatch.lineages.reasons import MATCHED, NO_COUNTERPART
 from fedmatch.method.directions import CHOICE_DIMENSION_COUNT
+from fedmatch.method.parameters import METHOD
 from fedmatch.method.populations import decode_populations
 from fedmatch.method.site.candidates import CandidateSearch
-from fedmatch.method.site.choice import choose_pairs, create_projection
-from fedmatch.method.site.confidence import Metacells, collect_evidence, judge_choices
+from fedmatch.method.site.choice import MEAN_WIDTH, Chooser
+from fedmatch.method.site.confidence import collect_evidence, judge_choices
 from fedmatch.method.site.dataset import CalledDataset, SiteDataset
+from fedmatch.method.site.groups import GroupEmbedder, Groups, find_group_offsets
 from fedmatch.method.site.partners import build_partner_table
 from fedmatch.method.site.votes import Voter, measure_conflicts
 from fedmatch.numerics.embedding import split_metacells
@@ -22,6 +24,7 @@ from fedmatch.numerics.kernels import allocate_aligned
 from fedmatch.numerics.vectors import transform_rows
 
 _DISTANCE_SAMPLE_SIZE = 2000
+_SAMPLED_RANGE_COUNT, _SAMPLED_RANGE_LENGTH, _SAMPLE_STRIDE = 16, 1024, 16
 
 
 class Part(NamedTuple):
@@ -35,22 +38,30 @@ class Part(NamedTuple):
 
 
 class _Chunk(NamedTuple):
-    """Consecutive meta-cells of the part, and the cells of the whole dataset from their first to their last."""
+    """Consecutive groups of the part, and the cells of the whole dataset from their first to their last."""
 
+    groups: Groups
     metacells: slice
     cells: slice
-    bounds: Array
-    """The start and the stop of each meta-cell's non-empty cells, relative to `cells`."""
 
 
-def _list_chunks(dataset: CalledDataset, is_kept: Array) -> list[_Chunk]:
-    offsets = np.array(dataset.metacell_offsets, np.int64)
-    offsets[-1] -= dataset.empty_cell_count
-    bounds = np.column_stack([offsets[:-1][is_kept], offsets[1:][is_kept]])
-    return [
-        _Chunk(rows, slice(bounds[rows.start, 0], bounds[rows.stop - 1, 1]), bounds[rows] - bounds[rows.start, 0])
-        for rows in split_metacells(bounds[:, 0])
-    ]
+class _ChunkChoices(NamedTuple):
+    candidate_rows: Array
+    choices: Array
+
+
+def _list_chunks(dataset: CalledDataset, part: Part) -> list[_Chunk]:
+    cell_offsets, is_kept = np.array(dataset.metacell_offsets, np.int64), part.reasons == MATCHED
+    cell_offsets[-1] -= dataset.empty_cell_count
+    bounds = np.column_stack([cell_offsets[:-1][is_kept], cell_offsets[1:][is_kept]])
+    keys = part.dataset.metacell_populations.astype(np.uint32) * (FULL_MASK + 1) + part.masks
+    offsets, chunks = find_group_offsets(keys, bounds), []
+    for groups in split_metacells(bounds[offsets[:-1], 0]):
+        start, stop = offsets[[groups.start, groups.stop]].tolist()
+        cells = slice(bounds[start, 0], bounds[stop - 1, 1])
+        chunk_groups = Groups(offsets[groups.start : groups.stop + 1] - start, bounds[start:stop] - cells.start, start)
+        chunks.append(_Chunk(chunk_groups, slice(start, stop), cells))
+    return chunks
 
 
 def _prefetch_rows(rows: Array) -> None:
@@ -68,17 +79,16 @@ class CellChoices:
         self._executor = executor
         self._loadings = (final_state["loadings"] * final_state["weights"])[:, :CHOICE_DIMENSION_COUNT]
         self._table = build_partner_table(final_state, pair_metacells, len(part.masks))
-        self._chunks = _list_chunks(dataset, part.reasons == MATCHED)
-        search = self._find_candidates()
-        self._candidates = search.candidates
-        self._chunk_choices, self._means = self._choose_pairs(search)
+        self._chunks = _list_chunks(dataset, part)
+        self._means = allocate_aligned((len(self._table), MEAN_WIDTH), np.int16)
+        """The mean direction of the partners that each meta-cell's cells have chosen."""
+        self._chunk_choices = self._choose_pairs()
 
     def judge_cells(self, is_matched: Array) -> tuple[Array, Array]:
         """Return each cell's pair number, 0 if it is unmatched, and its code.
 
         `is_matched` says for each population of the part whether its cells may be matched.
         """
-        neighbors, populations = self._part.dataset.neighbors, self._part.dataset.metacell_populations
         evidence = collect_evidence(self._state, self._table, self._means, is_matched)
         masks, offsets = self._dataset.cell_lineage_masks, self._dataset.metacell_offsets
         if masks is None or not self._state["partner_lineages"].any():
@@ -87,12 +97,12 @@ class CellChoices:
         reasons = self._part.reasons
         codes = np.repeat(np.where(reasons == MATCHED, np.uint8(NO_COUNTERPART), reasons), np.diff(offsets))
 
-        def judge_chunk(chunk: _Chunk, choices: Array) -> None:
-            rows, cells, bounds = chunk
-            _prefetch_rows(self._table[rows])
-            _prefetch_rows(self._means[rows])
-            metacells = Metacells(bounds, self._candidates[rows], neighbors[rows], populations[rows])
-            pair_numbers[cells] = judge_choices(choices, masks[cells], metacells, evidence, codes[cells])
+        def judge_chunk(chunk: _Chunk, choices: _ChunkChoices) -> None:
+            groups, metacells, cells = chunk
+            _prefetch_rows(self._means[metacells])
+            pair_numbers[cells] = judge_choices(
+                evidence, groups, self._part.dataset, *choices, masks[cells], codes[cells]
+            )
 
         self._map_items(judge_chunk, self._chunks, self._chunk_choices)
         return pair_numbers, codes
@@ -107,30 +117,35 @@ class CellChoices:
         sample = components[:: -(-len(components) // _DISTANCE_SAMPLE_SIZE)] - state["mean"]
         return Voter(transform_rows(sample, self._loadings), partner, state["link_similarities"], conflicts)
 
-    def _find_candidates(self) -> CandidateSearch:
-        dataset, masks, voter = self._part.dataset, self._part.masks, self._create_voter()
-        populations, mean = dataset.metacell_populations, self._state["mean"]
-        search = CandidateSearch(
-            dataset.metacell_components, mean, self._loadings, dataset.neighbors, self._table, self._pair_metacells
+    def _sample_residuals(self) -> Array:
+        """The rows come from a few ranges, because a read of one row costs as much as one of thousands."""
+        count = int(self._dataset.metacell_offsets[-1]) - self._dataset.empty_cell_count
+        ranges = list_ranges(count, -(-count // _SAMPLED_RANGE_COUNT))
+        residuals = self._dataset.cell_residuals
+        return np.vstack(
+            [
+                residuals[cells.start : min(cells.start + _SAMPLED_RANGE_LENGTH, cells.stop)][::_SAMPLE_STRIDE]
+                for cells in ranges
+            ]
         )
-        keys = populations.astype(np.uint16) * (FULL_MASK + 1) + masks
-        order = np.argsort(keys, kind="stable").astype(np.uint32)
-        groups = sorted(np.split(order, np.flatnonzero(np.diff(keys[order])) + 1), key=len, reverse=True)
-        terms = [voter.get_terms(populations[group[0]], masks[group[0]]) for group in groups]
-        self._map_items(search.find_candidates, groups, terms)
-        return search
 
-    def _choose_pairs(self, search: CandidateSearch) -> tuple[list[Array], Array]:
-        """Return the choices of each chunk, and the mean direction of each meta-cell's chosen partners."""
-        projection = create_projection(self._loadings, self._dataset.component_deviations)
-        means = allocate_aligned(self._table.shape, np.int32)
+    def _choose_pairs(self) -> list[_ChunkChoices]:
+        graph, voter = self._part.dataset, self._create_voter()
+        loadings = self._loadings * (1 + METHOD.metacell_weight)
+        embedder = GroupEmbedder(graph.metacell_components, self._state["mean"], loadings)
+        chooser = Chooser(self._loadings, self._sample_residuals(), self._dataset.component_deviations, self._table)
+        search = CandidateSearch(graph.neighbors, self._table, self._pair_metacells, chooser.residual_variance)
 
-        def choose_chunk(chunk: _Chunk) -> Array:
-            rows, residuals = chunk.metacells, self._dataset.cell_residuals[chunk.cells]
-            _prefetch_rows(self._table[rows])
-            vectors, candidates = search.vectors[rows], search.candidates[rows]
-            choices = choose_pairs(residuals, chunk.bounds, vectors, candidates, self._table, projection, means[rows])
+        def choose_chunk(chunk: _Chunk) -> _ChunkChoices:
+            groups, metacells, cells = chunk
+            vectors, centers = embedder.embed_groups(groups)
+            firsts = groups.offsets[:-1] + groups.first_metacell
+            biases = voter.compute_biases(centers, graph.metacell_populations[firsts], self._part.masks[firsts])
+            _prefetch_rows(self._table[metacells].view(np.int32))
+            candidates = search.find_candidates(groups, vectors, centers, biases)
+            residuals = self._dataset.cell_residuals[cells]
+            choices = chooser.choose_pairs(groups, vectors, centers, candidates, residuals, self._means[metacells])
             release_pages(residuals)
-            return choices
+            return _ChunkChoices(candidates.rows, choices)
 
-        return self._map_items(choose_chunk, self._chunks), means
+        return self._map_items(choose_chunk, self._chunks)

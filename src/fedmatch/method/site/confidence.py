@@ -11,10 +11,19 @@ from fedmatch.arrays import Array, Arrays
 from fedmatch.lineages.names import FULL_MASK
 from fedmatch.lineages.reasons import LINEAGE_CONFLICT
 from fedmatch.method.parameters import METHOD
-from fedmatch.method.site.candidates import CANDIDATE_COUNT, ROW_MASK
-from fedmatch.method.site.choice import SIMILARITY_SCALE
-from fedmatch.method.site.lanes import DIRECTION_NORM, DIRECTION_WORD_COUNT, allocate_zeros, pack_word, unpack_word
-from fedmatch.method.site.partners import LINEAGE_MASK, PAIR_NUMBER, POPULATION
+from fedmatch.method.site.candidates import CANDIDATE_COUNT
+from fedmatch.method.site.choice import INDEX_LIMIT, MEAN_WIDTH, SIMILARITY_SCALE
+from fedmatch.method.site.dataset import SiteDataset
+from fedmatch.method.site.groups import Groups
+from fedmatch.method.site.lanes import (
+    DIRECTION_NORM,
+    DIRECTION_WORD_COUNT,
+    Record,
+    Scratch,
+    allocate_zeros,
+    multiply_rows,
+    pack_word,
+)
 from fedmatch.numerics.elementary import compute_sigmoid
 from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
 from fedmatch.numerics.vectors import freeze_array
@@ -24,6 +33,14 @@ _FRACTION_BIT_COUNT = 20
 _LOGIT_SCALE = _CODES_PER_LOGIT << _FRACTION_BIT_COUNT
 _SIMILARITY_SLOPE = round(_LOGIT_SCALE * METHOD.score_similarity_slope / SIMILARITY_SCALE)
 _NEIGHBOR_SLOPE = round(_LOGIT_SCALE * METHOD.score_neighbor_slope / (DIRECTION_NORM * DIRECTION_NORM))
+_JUDGE_TYPE = np.dtype(
+    [
+        ("words", np.int32, (DIRECTION_WORD_COUNT, INDEX_LIMIT)),
+        ("sums", np.int16, MEAN_WIDTH),
+        *((name, np.int32, INDEX_LIMIT) for name in ("query", "dots", "link_logits", "logits", "numbers", "masks")),
+    ]
+)
+_SCRATCH = Scratch(_JUDGE_TYPE)
 
 
 def compute_code_scores() -> Array:
@@ -41,14 +58,6 @@ class Evidence(NamedTuple):
     """For each own population, the similarity from which a cell is matched."""
 
 
-class Metacells(NamedTuple):
-    bounds: Array
-    """The start and the stop of each one's cells."""
-    candidates: Array
-    neighbors: Array
-    populations: Array
-
-
 def collect_evidence(final_state: Arrays, table: Array, means: Array, is_matched: Array) -> Evidence:
     support = final_state["support"]
     logits = METHOD.score_link_slope * final_state["link_similarities"] + METHOD.score_support_slope * support[:, None]
@@ -58,73 +67,98 @@ def collect_evidence(final_state: Arrays, table: Array, means: Array, is_matched
 
 
 @compile_inlined
-def _average_neighbors(neighbors: Array, means: Array, query: Array) -> None:
-    """Write the mean of the `neighbors`' rows to `query`, with the halves of each word exchanged."""
+def _average_neighbors(judge: Record, neighbors: Array, means: Array) -> None:
+    """Write the words of the mean of the `neighbors`' `means` to `query`."""
+    for lane in range(MEAN_WIDTH):
+        judge.sums[lane] = 0
+    for start in range(0, len(neighbors) - 4, 5):
+        a, b, c = means[neighbors[start]], means[neighbors[start + 1]], means[neighbors[start + 2]]
+        d, e = means[neighbors[start + 3]], means[neighbors[start + 4]]
+        for lane in range(MEAN_WIDTH):
+            judge.sums[lane] += a[lane] + b[lane] + c[lane] + d[lane] + e[lane]
+    for neighbor in neighbors[len(neighbors) - len(neighbors) % 5 :]:
+        for lane in range(means.shape[1]):
+            judge.sums[lane] += means[neighbor, lane]
     weight = np.float32(1) / np.float32(len(neighbors))
-    for word in range(DIRECTION_WORD_COUNT):
-        query[word] = 0
-    for neighbor in neighbors:
-        mean = means[neighbor]
-        for word in range(len(mean)):
-            query[word] += mean[word]
-    for word in range(DIRECTION_WORD_COUNT):
-        low, high = unpack_word(query[word])
-        query[word] = pack_word(weight * np.float32(high), weight * np.float32(low))
+    for word in range(means.shape[1] // 2):
+        low, high = judge.sums[word], judge.sums[MEAN_WIDTH // 2 + word]
+        judge.query[word] = pack_word(weight * np.float32(high), weight * np.float32(low))
 
 
 @compile_inlined
-def _list_chosen_indices(choices: Array, indices: Array) -> int:
-    """Begin `indices` with the candidates that occur in `choices`, and return their count."""
-    bits, count = np.uint32(0), 0
-    for cell in range(len(choices)):
-        bits = np.uint32(bits | np.uint32(1) << np.uint32(choices[cell] % CANDIDATE_COUNT))
+def _load_candidates(judge: Record, table: Array, rows: Array, population_logits: Array) -> None:
     for index in range(CANDIDATE_COUNT):
-        indices[np.uint64(count)] = index
-        count += int(np.int64(bits) >> index & 1)
-    return count
+        partner = table[rows[index]]
+        for word in range(DIRECTION_WORD_COUNT):
+            judge.words[word, index] = partner.words[word]
+        judge.link_logits[index] = population_logits[partner.population]
+        judge.numbers[index], judge.masks[index] = partner.pair_number, partner.lineage_mask
 
 
 @compile_borrowing
 def _judge_choices(
+    records: Array,
+    table: Array,
+    means: Array,
+    population_logits: Array,
+    min_similarities: Array,
+    offsets: Array,
+    bounds: Array,
+    neighbors: Array,
+    populations: Array,
+    rows: Array,
     choices: Array,
     cell_masks: Array,
-    metacells: Metacells,
-    evidence: Evidence,
-    scratch: Array,
     pair_numbers: Array,
     codes: Array,
 ) -> None:
-    bounds, candidates, neighbors, populations = metacells
-    query, logits, numbers, masks, indices = scratch[0], scratch[1], scratch[2], scratch[3], scratch[4]
-    for metacell in range(len(bounds)):
-        min_similarity = evidence.min_similarities[populations[metacell]]
-        _average_neighbors(neighbors[metacell], evidence.means, query)
-        population_logits = evidence.population_logits[populations[metacell]]
-        for position in range(_list_chosen_indices(choices[bounds[metacell, 0] : bounds[metacell, 1]], indices)):
-            index = np.uint32(indices[position])
-            partner, total = evidence.table[candidates[metacell, index] & ROW_MASK], np.int32(0)
-            for word in range(DIRECTION_WORD_COUNT):
-                total = np.int32(total + query[word] * partner[word])
-            logits[index] = population_logits[np.uint32(partner[POPULATION])] + _NEIGHBOR_SLOPE * (total >> 16)
-            numbers[index], masks[index] = partner[PAIR_NUMBER], partner[LINEAGE_MASK]
-        for cell in range(np.uint64(bounds[metacell, 0]), np.uint64(bounds[metacell, 1])):
-            similarity, index = choices[cell] // CANDIDATE_COUNT, choices[cell] % CANDIDATE_COUNT
-            if similarity < min_similarity:
-                continue
-            if len(cell_masks) and cell_masks[cell] & masks[index] == 0 and cell_masks[cell] != FULL_MASK:
-                codes[cell] = LINEAGE_CONFLICT
-            else:
-                code = (logits[index] + _SIMILARITY_SLOPE * similarity) >> _FRACTION_BIT_COUNT
-                pair_numbers[cell], codes[cell] = numbers[index], min(max(code, 0), 255)
+    judge = records[0]
+    for group in range(len(rows)):
+        population = populations[offsets[group]]
+        _load_candidates(judge, table, rows[group], population_logits[population])
+        min_choice = min_similarities[population] * INDEX_LIMIT
+        for metacell in range(np.uint64(offsets[group]), np.uint64(offsets[group + 1])):
+            _average_neighbors(judge, neighbors[metacell], means)
+            multiply_rows(judge.query, judge.words, 0, judge.dots)
+            for index in range(CANDIDATE_COUNT):
+                judge.logits[index] = judge.link_logits[index] + _NEIGHBOR_SLOPE * (judge.dots[index] >> 16)
+            for cell in range(np.uint64(bounds[metacell, 0]), np.uint64(bounds[metacell, 1])):
+                choice = choices[cell]
+                index = choice % INDEX_LIMIT
+                if choice < min_choice:
+                    continue
+                if len(cell_masks) and cell_masks[cell] & judge.masks[index] == 0 and cell_masks[cell] != FULL_MASK:
+                    codes[cell] = LINEAGE_CONFLICT
+                else:
+                    code = (judge.logits[index] + _SIMILARITY_SLOPE * (choice // INDEX_LIMIT)) >> _FRACTION_BIT_COUNT
+                    pair_numbers[cell], codes[cell] = judge.numbers[index], min(max(code, 0), 255)
 
 
-def judge_choices(choices: Array, cell_masks: Array, metacells: Metacells, evidence: Evidence, codes: Array) -> Array:
+def judge_choices(
+    evidence: Evidence,
+    groups: Groups,
+    graph: SiteDataset,
+    rows: Array,
+    choices: Array,
+    cell_masks: Array,
+    codes: Array,
+) -> Array:
     """Return each cell's pair number, and overwrite the `codes` of those with a counterpart.
 
-    Empty `cell_masks` permit any lineage.
+    `rows` are those of the groups' candidates. Empty `cell_masks` permit any lineage.
     """
-    pair_numbers, scratch = allocate_zeros(len(choices), np.uint32), np.empty((5, CANDIDATE_COUNT), np.int32)
-    neighbors = freeze_array(metacells.neighbors, np.int32).view(np.uint32)
-    metacells = metacells._replace(neighbors=neighbors, populations=freeze_array(metacells.populations, np.uint8))
-    _judge_choices(choices, freeze_array(cell_masks, np.uint16), metacells, evidence, scratch, pair_numbers, codes)
+    pair_numbers, metacells = allocate_zeros(len(choices), np.uint32), slice(groups.first_metacell, None)
+    _judge_choices(
+        _SCRATCH.records,
+        *evidence,
+        groups.offsets,
+        groups.bounds,
+        freeze_array(graph.neighbors[metacells], np.int32).view(np.uint32),
+        freeze_array(graph.metacell_populations[metacells], np.uint8),
+        rows,
+        choices,
+        freeze_array(cell_masks, np.uint16),
+        pair_numbers,
+        codes,
+    )
     return pair_numbers

@@ -16,11 +16,16 @@ from fedmatch.numerics.elementary import compute_power
 from fedmatch.numerics.kernels import compile_borrowing
 from fedmatch.numerics.vectors import freeze_array
 
-COLUMN_COUNT = DIRECTION_WORD_COUNT + 4
-FACTOR, POPULATION, LINEAGE_MASK, PAIR_NUMBER = range(DIRECTION_WORD_COUNT, COLUMN_COUNT)
-"""The columns after the words of the partner's direction. A pair's number is its id plus 1."""
-ROW_TYPE = np.dtype([("words", np.int32, COLUMN_COUNT)])
-"""A kernel copies a row of this type with one vector instruction."""
+PARTNER_TYPE = np.dtype(
+    [
+        ("words", np.int32, DIRECTION_WORD_COUNT),
+        ("factor", np.int32),
+        ("population", np.uint32),
+        ("lineage_mask", np.int32),
+        ("pair_number", np.int32),
+    ]
+)
+"""The `words` have the even dimensions of the direction in their upper halves. A pair's number is its id plus 1."""
 FACTOR_SCALE = 512
 """The factor of a perfectly compact partner."""
 
@@ -28,14 +33,16 @@ FACTOR_SCALE = 512
 @compile_borrowing
 def _fill_table(vectors: Array, columns: Array, pair_metacells: Array, table: Array) -> None:
     for pair in range(len(vectors)):
-        vector, row, square_sum = vectors[pair], table[pair_metacells[pair]], 0
+        vector, partner, square_sum = vectors[pair], table[pair_metacells[pair]], 0
         for dimension in range(CHOICE_DIMENSION_COUNT):
             square_sum += vector[dimension] * vector[dimension]
         scale = np.float32(DIRECTION_NORM) / np.sqrt(np.float32(max(square_sum, 1)))
         for word in range(DIRECTION_WORD_COUNT):
-            row[word] = pack_word(scale * np.float32(vector[2 * word + 1]), scale * np.float32(vector[2 * word]))
-        for column in range(len(columns)):
-            row[DIRECTION_WORD_COUNT + column] = columns[column, pair]
+            partner.words[word] = pack_word(
+                scale * np.float32(vector[2 * word + 1]), scale * np.float32(vector[2 * word])
+            )
+        partner.factor, partner.population, partner.lineage_mask = columns[0, pair], columns[1, pair], columns[2, pair]
+        partner.pair_number = pair + 1
 
 
 def _compute_factors(final_state: Arrays) -> Array:
@@ -45,16 +52,15 @@ def _compute_factors(final_state: Arrays) -> Array:
 
 
 def build_partner_table(final_state: Arrays, pair_metacells: Array, metacell_count: int) -> Array:
-    """Return int32[own meta-cell, COLUMN_COUNT], with zeros for a meta-cell that has no pair.
+    """Return a `PARTNER_TYPE` for each own meta-cell, with zeros for one that has no pair.
 
     Similar meta-cells have close indices, so the rows that a meta-cell needs are mostly in the cache.
     """
-    table = allocate_zeros(metacell_count * COLUMN_COUNT, np.int32).reshape(-1, COLUMN_COUNT)
+    table = allocate_zeros(metacell_count, PARTNER_TYPE)
     columns = [
         encode_values(_compute_factors(final_state), FACTOR_SCALE, np.int16),
         final_state["partner_populations"],
         final_state["partner_lineages"],
-        np.arange(1, len(pair_metacells) + 1),
     ]
     vectors = freeze_array(final_state["partner_vectors"], np.int8)
     _fill_table(vectors, np.array(columns, np.int32), pair_metacells, table)

@@ -1,0 +1,83 @@
+# Fewer products for each cell
+
+**Problem.** The sites' workers took 1.0 of a run's 1.93 core-s in the burst, although a result had been measured at 230 ms
+and the rounds at 60. The gap was the instruction set: those figures were from a core with AVX-512, and the burst's machine
+has AVX2. Compiled for it, a result took 305 ms, of which the cells' choice had 179 and the candidates 56. The choice was at
+three quarters of the core's peak, so only fewer operations could help.
+
+**Conditions.** One thread on a loaded Zen 4 core, with `NUMBA_CPU_NAME=znver3 NUMBA_CPU_FEATURES=`. The sites are the burst's
+first two, of 2.8 and 1.8 million cells. A time is their mean, and each is the best of six repeats.
+
+## Design
+
+| | Before | After |
+|---|---|---|
+| Products for each cell | 1,152 for its scores, and 768 for 32 candidates | 576 for 11 candidates and its length |
+| Votes, exemplars and the graph search | For each of 60,000 meta-cells | For each of 11,000 groups |
+| Pairs considered | 24 on the graph and 8 exemplars | 40 and 8, of which the 11 best remain |
+| The cells' choice, ms | 179 | 58 |
+| Embedding, votes and candidates, ms | 56 | 25 |
+| **The whole result, three alternating repeats, ms** | 303, 329, 295 | 151, 147, 155 |
+
+- **The loadings are folded into the candidates.** [An earlier estimate](speed-cells.md#rejected) rejected that, because 32
+  candidates cost more than the embedding, and the cell's length needs the embedding anyway. Neither holds with 11
+  candidates and an estimated length.
+- **The choice uses the length of a typical cell** of the meta-cell, which only weighs the bias against the similarity.
+- **`match_score` uses an estimate of the cell's own length:** the meta-cell's, a twelfth row for the cross term with the
+  group's direction, and the residual's length times a gain that is measured on 1,024 cells.
+- **Groups** are up to 8 consecutive meta-cells with equal population and lineages. At full size, consecutive ones have a
+  cosine of 0.94 and 0.97, as a meta-cell has with its neighbours on the graph, and a group has 5.4 on average.
+
+## Options
+
+These are from a float prototype on the same final checkpoints. Accuracy alone cannot judge them: **one choice for a whole
+meta-cell is as accurate as the cells' own**, because the labels are coarser than the differences within a meta-cell. So the
+table also has the utility that the cells reach, by the exact formula of before, and the distinct pairs in a meta-cell.
+Differences are in thousandths, protein / RNA.
+
+| Variant | Accuracy: real | Burst | Utility: burst | Distinct pairs |
+|---|---|---|---|---|
+| Before | | | | 7.8 / 3.8 |
+| One candidate (not an option) | -0.7 / -1.2 | -0.5 / +1.8 | -9.6 / -4.3 | 1 / 1 |
+| Groups of 8 with 32 candidates | | -0.1 / +0.7 | -0.6 / -0.3 | 7.6 / 3.8 |
+| The best 15 of 32 | +0.4 / 0.0 | 0.0 / +0.7 | -0.7 / -0.3 | 7.3 / 3.8 |
+| The best 11 | +0.2 / -0.1 | +0.1 / +0.7 | -0.9 / -0.3 | 6.7 / 3.7 |
+| The best 7 | +0.1 / -0.2 | +0.3 / +1.0 | -1.5 / -0.3 | 5.4 / 3.6 |
+| 11, in groups of 4 | | +0.1 / +0.4 | -0.5 / -0.1 | 6.9 / 3.8 |
+| **11 of 48** | +0.3 / +0.2 | +0.2 / +0.1 | +0.6 / +1.3 | 7.1 / 4.1 |
+| 11 of 64 | +0.2 / +0.8 | +0.2 / +0.4 | +1.5 / +2.6 | 7.3 / 4.3 |
+
+The rows with fewer candidates rank them by their gap divided by its noise. The plain gap, which the product uses, is as good.
+Ranking by the group's mean utility loses a third more.
+
+| The cell's length for `match_score` | Result |
+|---|---|
+| Without the cross term | The AUROC falls by 0.04 to 0.06 on simulations |
+| The residual's length from its step alone; from the dataset's mean | It falls by up to 0.014; 0.023 more |
+| The gain from the loadings alone, as if the residual's components were uncorrelated | The mean score of real protein cells falls by 0.024 |
+| A gain for each chunk of cells | As good, but the result depends on the chunks |
+
+## Accuracy
+
+The product against 81004860 on the same final checkpoints, in thousandths, protein / RNA. Standard errors of the accuracy
+are at most 0.4.
+
+| Inputs | Runs | Accuracy | Macro recall | Calibration error | AUROC | Pairs that any cell chose, % |
+|---|---|---|---|---|---|---|
+| Ten real datasets | 60 | 0.0 / 0.0 | -0.3 / -1.0 | +1.1 / +0.3 | -2 / +1 | 56 to 56 / 39 to 39 |
+| Four simulations of 20,000 cells | 16 | +0.3 / 0.0 | -1.0 / -0.5 | -0.2 / 0.0 | 0 / 0 | 39 to 37 / 15 to 15 |
+| The burst's first two sites | 8 | +0.9 / +0.6 | +0.6 / +1.6 | +2.0 / +0.3 | -1 / -6 | 49 to 31 / 17 to 15 |
+| `weak`, a million cells | 20 | +5.5 / +3.7 | +6.7 / +4.8 | +0.6 / -1.3 | -10 / -5 | 44 to 29 / 12 to 11 |
+
+At full size, the score ranks the errors slightly worse, and fewer pairs are chosen at all, since a group shares its candidates.
+No real dataset is large enough to have groups.
+
+## What LLVM vectorises
+
+Each of these made a loop 3 to 10 times slower without changing a result:
+
+- A constant number of iterations with a short body. The loop is unrolled into scalar code before the vectoriser sees it.
+- Fewer than 16 iterations, if the loop needs a check for aliasing.
+- Factors that are read inside the loop from the record that it writes. They must be local variables.
+- A helper that is compiled on its own, where it cannot know the shapes. `compile_expanded` avoids that.
+- Two rows of sums in one loop, in 15 of 16 shapes that were tried.
