@@ -19,11 +19,11 @@ def set_worker_count(node, worker_count):
 
 def list_ready_workers(node):
     """A worker starts its thread for results when it is ready. The site's log may lack that line after a full disk."""
-    workers = []
-    for child in psutil.Process(node.process.pid).children():
+    workers, site = [], psutil.Process(node.process.pid)
+    for child in site.children():
         with suppress(psutil.Error, ProcessLookupError):
             has_result_thread = any(os.getpriority(os.PRIO_PROCESS, item.id) > child.nice() for item in child.threads())
-            workers += [child] * ("fedmatch.site.daemon.workers" in child.cmdline() and has_result_thread)
+            workers += [child] * (has_result_thread and child.nice() == site.nice())  # That of jobs is higher.
     return workers
 
 

@@ -10,7 +10,7 @@ from fedmatch import api
 from fedmatch.cli import main
 from fedmatch.datasets.sources import anndata_objects
 from fedmatch.errors import UnavailableError
-from fedmatch.site.daemon import release_worker
+from fedmatch.site.daemon.workers import job_computation
 from fedmatch.storage import limits
 from fedmatch.storage.limits import check_disk_space, check_memory
 
@@ -46,8 +46,8 @@ def test_command_reports_a_lack_of_memory_without_a_traceback(monkeypatch, capsy
 
 
 def test_release_job_without_memory_is_unavailable_and_logs_the_limit(tmp_path, monkeypatch, capsys):
-    monkeypatch.setattr(release_worker, "load_layout", lambda _: bytearray(sys.maxsize // 2))
-    output = release_worker.compute_output(tmp_path, SimpleNamespace(dataset_name="blood", dataset_digest=""))
+    monkeypatch.setattr(job_computation, "load_layout", lambda _: bytearray(sys.maxsize // 2))
+    output = job_computation.compute_output(tmp_path, SimpleNamespace(dataset_name="blood", dataset_digest=""))
     assert output.result.kind == "unavailable"
     assert "ran out of memory; this process may use" in capsys.readouterr().err
 

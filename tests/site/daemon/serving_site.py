@@ -73,9 +73,9 @@ class ServingSite:
         return self.call(self.host.outbox.authorize_message(message, "server-1", record))
 
     async def stop_idle_workers(self):
-        for digest, idle in list(self.jobs._idle_workers.items()):
+        for digest, idle in list(self.jobs.workers._idle_workers.items()):
             self.jobs.cancel_jobs({digest})
-            await idle.process.wait()
+            await asyncio.to_thread(idle.worker.process.wait)
 
     def edit_policy(self, **fields):
         write_policy(self.layout.policy_path, msgspec.structs.replace(load_policy(self.layout.policy_path), **fields))

@@ -17,5 +17,4 @@ def test_threads_of_a_serving_site_import_one_at_a_time():
     """Two repair threads once imported `anndata` and `anndata.io` at once, after which no dataset could be repaired."""
     root = Path(fedmatch.site.__file__).parent
     paths = [path for name in ("daemon", "migration") for path in (root / name).rglob("*.py")]
-    paths.remove(root / "daemon/release_worker.py")  # A process of its own.
     assert [text for path in paths for text in list_unlocked_imports(ast.parse(path.read_text()))] == []

@@ -1,8 +1,8 @@
 """What a site tells a researcher when a release fails for a file other than the source."""
 
 from fedmatch.protocol.releases import decode_release_request
-from fedmatch.site.daemon.release_jobs import ReleaseJob
-from fedmatch.site.daemon.release_worker import compute_output
+from fedmatch.site.daemon.workers.job_computation import compute_output
+from fedmatch.site.daemon.workers.jobs import ReleaseJob
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.removal import remove_runs
 

@@ -8,7 +8,8 @@ from fedmatch.deploy.nodes import write_open_policy
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.site.daemon import release_jobs
 from fedmatch.site.daemon.registry import DatasetRegistry
-from fedmatch.site.daemon.release_jobs import FilterJob, JobQueues, QueueKey
+from fedmatch.site.daemon.release_jobs import JobQueues, QueueKey
+from fedmatch.site.daemon.workers.jobs import FilterJob
 from tests.datasets.preparation.fixtures import generate_counts
 from tests.site.sites import create_site, prepare_counts
 

@@ -6,17 +6,16 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.daemon import release_jobs
-from fedmatch.site.daemon.release_jobs import JobOutput, JobQueues, QueueKey, ReleaseJob
+from fedmatch.site.daemon.release_jobs import JobQueues, QueueKey
+from fedmatch.site.daemon.workers.jobs import JobOutput, ReleaseJob
 from tests.site.sites import create_site
 
 
-class BlockedQueues(JobQueues):
+async def execute_job(job, is_large):
     """A job of 100 genes never ends."""
-
-    async def _run_worker(self, job, state):
-        if len(job.request.names) == 100:
-            await asyncio.Event().wait()
-        return JobOutput(ReleaseContent(b""))
+    if len(job.request.names) == 100:
+        await asyncio.Event().wait()
+    return JobOutput(ReleaseContent(b""))
 
 
 def test_small_releases_pass_a_full_queue_of_large_ones(tmp_path, monkeypatch):
@@ -28,7 +27,8 @@ def test_small_releases_pass_a_full_queue_of_large_ones(tmp_path, monkeypatch):
         return isinstance(result, ReleaseContent)
 
     async def check_queues():
-        queues = BlockedQueues(create_site(tmp_path).directory)
+        queues = JobQueues(create_site(tmp_path).directory)
+        queues.workers.execute_job = execute_job
         for start in range(16):
             assert not await poll_job(queues, "genes", map(str, range(start, start + 100)))
         with pytest.raises(RejectionError, match="queued"):

@@ -17,7 +17,9 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.site.daemon import release_jobs
 from fedmatch.site.daemon.changes import ChangeDetector
-from fedmatch.site.daemon.release_worker import compute_output
+from fedmatch.site.daemon.workers import job_pool
+from fedmatch.site.daemon.workers.job_computation import compute_output
+from fedmatch.site.daemon.workers.jobs import FilterJob
 from fedmatch.site.export import load_result
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.transport.config import load_node_config, write_node_config
@@ -108,7 +110,7 @@ def test_filter_of_the_previous_release_still_refuses_an_edit(sites, source_path
     info = find_registration(sites.rna.layout, "cells").info
     edit_columns(source_path, gaps=lambda table: np.where(table["label"] == "B naive", cell_filter.values[0], "other"))
     sites.rna.prepare_dataset("cells")
-    job = release_jobs.FilterJob("cells", info.digest, cell_filter)
+    job = FilterJob("cells", info.digest, cell_filter)
     assert "has been edited" in compute_output(sites.rna.layout.directory, job).result.reason
 
 
@@ -138,38 +140,47 @@ def test_new_run_selects_metacells_by_their_current_labels_and_an_earlier_run_ke
 
 
 def test_stopped_worker_is_killed_and_frees_its_queue(sites, monkeypatch):
-    directory, workers, create_process = sites.rna.layout.directory, [], asyncio.create_subprocess_exec
+    directory, workers, start_worker = sites.rna.layout.directory, [], job_pool.start_local_worker
 
-    async def create_stopped_process(*arguments, **options):
-        workers.append(await create_process(*arguments, **options))
-        psutil.Process(workers[-1].pid).suspend()
+    async def start_stopped_worker(*arguments):
+        workers.append(await start_worker(*arguments))
+        psutil.Process(workers[-1].process.pid).suspend()
         return workers[-1]
 
     write_node_config(directory, replace(load_node_config(directory), round_deadline_seconds=1.0))
     sites.start_site("rna")
     with monkeypatch.context() as patch:
-        patch.setattr(release_jobs, "_MIN_STALL_TIMEOUT_SECONDS", 1.0)
-        patch.setattr(asyncio, "create_subprocess_exec", create_stopped_process)
+        patch.setattr(job_pool, "_MIN_STALL_TIMEOUT_SECONDS", 1.0)
+        patch.setattr(job_pool, "start_local_worker", start_stopped_worker)
         rejection = sites.deliver_release("labels", "label")
     assert (rejection.kind, rejection.reason) == ("unavailable", "reading the cells has stalled for 1 s")
-    assert sites.call(workers[0].wait()) < 0
+    assert workers[0].process.wait(60) < 0
     assert sites.deliver_release("labels", "label") is None
 
 
 def test_worker_takes_the_next_job_of_its_dataset_until_that_is_erased(sites, monkeypatch):
-    monkeypatch.setattr(release_jobs, "_IDLE_SECONDS", 3600.0)
+    monkeypatch.setattr(job_pool, "_IDLE_SECONDS", 3600.0)
     workers = []
-    for _ in range(2):
-        assert sites.deliver_release("labels", "label") is None
-        workers += sites.rna.jobs._idle_workers.values()
-    assert workers[0].process is workers[1].process and workers[0].process.returncode is None
+    genes = find_registration(sites.rna.layout, "cells").manifest.feature_names[-11:]  # A large job.
+    for request in (("labels", "label"), ("genes", *genes), ("labels", "label")):
+        assert sites.deliver_release(*request) is None
+        workers += [idle.worker for idle in sites.rna.jobs.workers._idle_workers.values()]
+    assert workers == workers[:1] * 3 and workers[0].process.returncode is None
     sites.call(sites.rna.stop_idle_workers())
     assert workers[0].process.returncode < 0
     assert sites.deliver_release("labels", "label") is None
 
 
+def test_worker_that_has_died_while_idle_is_replaced(sites):
+    assert sites.deliver_release("labels", "label") is None
+    ((worker, _),) = sites.rna.jobs.workers._idle_workers.values()
+    worker.process.kill()
+    worker.process.wait()
+    assert sites.deliver_release("labels", "label") is None
+
+
 def test_lost_cells_make_a_filter_wait(sites):
-    job = release_jobs.FilterJob("cells", find_registration(sites.rna.layout, "cells").info.digest, FILTER)
+    job = FilterJob("cells", find_registration(sites.rna.layout, "cells").info.digest, FILTER)
     for root in sites.rna.layout.cell_roots:
         shutil.rmtree(root)
     assert compute_output(sites.rna.layout.directory, job).result.kind == "unavailable"

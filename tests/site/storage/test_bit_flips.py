@@ -9,8 +9,8 @@ from fedmatch.protocol.messages import Rejected
 from fedmatch.protocol.releases import ReleaseContent, create_release_request
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.protocol.versions import compute_digest
-from fedmatch.site.daemon.release_jobs import FilterJob, ReleaseJob
-from fedmatch.site.daemon.release_worker import compute_output
+from fedmatch.site.daemon.workers.job_computation import compute_output
+from fedmatch.site.daemon.workers.jobs import FilterJob, ReleaseJob
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.inventory import list_dataset_statuses

@@ -16,7 +16,8 @@ from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, PopulationRequest
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.site.daemon.host import SiteHost
-from fedmatch.site.daemon.release_jobs import ColumnJob, JobQueues, PopulationJob, QueueKey, SummaryJob
+from fedmatch.site.daemon.release_jobs import JobQueues, QueueKey
+from fedmatch.site.daemon.workers.jobs import ColumnJob, PopulationJob, SummaryJob
 from fedmatch.site.governance.atlas_releases import (
     PLAIN_TABLES,
     AtlasDataset,

@@ -20,7 +20,8 @@ from fedmatch.protocol.records import RunRecord, Signed
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest, decode_release_request
 from fedmatch.releases.kinds import KINDS, validate_content, validate_request
 from fedmatch.site.daemon.host import SiteHost
-from fedmatch.site.daemon.release_jobs import JobQueues, JobResult, QueueKey, ReleaseJob
+from fedmatch.site.daemon.release_jobs import JobQueues, QueueKey
+from fedmatch.site.daemon.workers.jobs import JobResult, ReleaseJob
 from fedmatch.site.governance.message_rules import PlainRelease
 from fedmatch.site.storage.deliveries import add_deliveries, get_last_received_at
 from fedmatch.site.storage.layout import SiteLayout

@@ -6,7 +6,8 @@ from fedmatch.arrays import Array
 from fedmatch.method.site.dataset import Selection
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.spec import CellFilter
-from fedmatch.site.daemon.release_jobs import FilterJob, JobQueues, QueueKey
+from fedmatch.site.daemon.release_jobs import JobQueues, QueueKey
+from fedmatch.site.daemon.workers.jobs import FilterJob
 from fedmatch.site.storage.catalog import Registration
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.layout import SiteLayout

@@ -1,6 +1,5 @@
-"""A worker process on the site's machine. Its arguments are the thread count and the site's dataset roots.
-
-Standard input is its channel to the site.
+"""A worker process on the site's machine. Its arguments are the thread count, the site's directory and its
+dataset roots. Standard input is its channel to the site.
 """
 
 import asyncio
@@ -15,15 +14,15 @@ import uvloop
 from fedmatch.datasets.verified import VerifiedDataset
 from fedmatch.method.self_test import check_kernels
 from fedmatch.site.daemon.workers.channel import BUFFER_BYTES, Channel
-from fedmatch.site.daemon.workers.messages import SiteToWorker
+from fedmatch.site.daemon.workers.messages import Initialize, SiteToWorker
 from fedmatch.site.daemon.workers.service import WorkerService
 from fedmatch.site.storage.datasets import open_copies
 from fedmatch.system import configure_allocator, exit_with_parent
 
 
-async def _serve_parent(thread_count: int, dataset_roots: list[Path]) -> None:
+async def _serve_parent(thread_count: int, site_directory: Path, *dataset_roots: Path) -> None:
     streams = await asyncio.open_unix_connection(sock=socket.socket(fileno=os.dup(0)), limit=BUFFER_BYTES)
-    service = WorkerService(channel := Channel(*streams, SiteToWorker), thread_count)
+    service = WorkerService(channel := Channel(*streams, SiteToWorker), thread_count, site_directory)
 
     @cache
     def open_dataset(digest: str) -> VerifiedDataset:
@@ -31,8 +30,9 @@ async def _serve_parent(thread_count: int, dataset_roots: list[Path]) -> None:
         return open_copies([root / digest for root in dataset_roots], partial(service.damaged_digests.add, digest))
 
     try:
-        first_message = await channel.receive_message()  # The site sends it once it has compiled the kernels.
-        check_kernels()
+        first_message = await channel.receive_message()
+        if isinstance(first_message, Initialize):  # The site sends it once it has compiled the kernels.
+            check_kernels()
         await service.serve_site(first_message, lambda digest: open_dataset(digest).create_view())
     except* ConnectionError:
         os._exit(0)  # The interpreter would wait for the calls in progress.
@@ -41,4 +41,4 @@ async def _serve_parent(thread_count: int, dataset_roots: list[Path]) -> None:
 if __name__ == "__main__":
     exit_with_parent()
     configure_allocator()
-    uvloop.run(_serve_parent(int(sys.argv[1]), list(map(Path, sys.argv[2:]))))
+    uvloop.run(_serve_parent(int(sys.argv[1]), *map(Path, sys.argv[2:])))

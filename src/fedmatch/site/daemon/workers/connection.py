@@ -52,7 +52,7 @@ class ConnectedWorker(Worker):
                             raise UnavailableError("it has another release of fedmatch than the running site")
                         self.is_initialized = True
                         on_initialized()
-                    case messages.Executed(request_id, output):
+                    case messages.Executed(request_id, CallOutput() | messages.Failure() as output):
                         self._complete_request(request_id, output)
                     case messages.ReadData(request_id, request):
                         self._start_task(self._send_data(request_id, request))

@@ -7,6 +7,7 @@ import msgspec
 from fedmatch.protocol.calls import Call, CallOutput
 from fedmatch.protocol.messages import NodeVersion, RejectionKind
 from fedmatch.protocol.spec import Spec
+from fedmatch.site.daemon.workers.jobs import Job, JobOutput
 
 PING_SECONDS = 0.25
 SILENCE_TIMEOUT_SECONDS = 5.0
@@ -18,7 +19,7 @@ class _Message(msgspec.Struct, frozen=True, tag=True):
 
 
 class Initialize(_Message, frozen=True):
-    """The site's first message. The worker loads these datasets, and replies with `Ready`."""
+    """The site's first message to a worker for runs. The worker loads these datasets, and replies with `Ready`."""
 
     dataset_digests: tuple[str, ...]
 
@@ -43,6 +44,14 @@ class ExecuteCalls(_Message, frozen=True):
     calls: tuple[Call, ...]
 
 
+class ExecuteJob(_Message, frozen=True):
+    """The worker replies with `Executed`."""
+
+    request_id: int
+    job: Job
+    added_niceness: int
+
+
 class CloseSession(_Message, frozen=True):
     session_id: int
 
@@ -63,7 +72,7 @@ class Failure(_Message, frozen=True):
 
 class Executed(_Message, frozen=True):
     request_id: int
-    output: CallOutput | Failure
+    output: CallOutput | JobOutput | Failure
 
 
 class ArrayHeader(msgspec.Struct, frozen=True):
@@ -105,5 +114,5 @@ class DataRead(_Message, frozen=True):
     data: bytes | Failure
 
 
-SiteToWorker = Initialize | Ping | OpenSession | ExecuteCalls | CloseSession | DataRead
+SiteToWorker = Initialize | Ping | OpenSession | ExecuteCalls | ExecuteJob | CloseSession | DataRead
 WorkerToSite = Ready | Heartbeat | Executed | ReadData

@@ -19,7 +19,7 @@ from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.workers.base import RunInputs
 from fedmatch.site.daemon.workers.channel import Channel
 from fedmatch.site.daemon.workers.connection import ConnectedWorker
-from fedmatch.site.daemon.workers.local import start_local_worker
+from fedmatch.site.daemon.workers.local import open_local_channel
 from fedmatch.site.daemon.workers.model import PooledModel
 from fedmatch.site.daemon.workers.remote.dialer import dial_worker
 from fedmatch.site.daemon.workers.remote.sender import DatasetServer
@@ -82,9 +82,7 @@ class WorkerPool:
             is_large = any(info.metacell_count >= _MIN_METACELL_COUNT for info in self._registry.list_datasets())
             worker_count = self._thread_count // 2 * is_large
         while len(self._supervisors) < worker_count:
-            connect = partial(
-                start_local_worker, max(self._thread_count // worker_count, 1), self._layout.dataset_roots
-            )
+            connect = partial(open_local_channel, self._layout, max(self._thread_count // worker_count, 1))
             name = f"process {len(self._supervisors) + 1}"
             self._supervisors.append(
                 asyncio.create_task(self._supervise_continuously(name, connect, _MAX_RESTART_DELAY_SECONDS))

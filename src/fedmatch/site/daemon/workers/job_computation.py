@@ -1,32 +1,17 @@
-"""Runs the jobs that read the cell store, so that they hold neither the serving site's memory nor its GIL.
+"""Computes a job in a local worker, so that it holds neither the serving site's memory nor its GIL."""
 
-The arguments are the site's directory and the niceness. For each `Job` on standard input, standard output gets a
-`JobOutput`, each after its length.
-"""
-
-import os
 import sys
 from pathlib import Path
 
-import msgspec
-
 from fedmatch.arrays import encode_arrays
+from fedmatch.atlas.populations import compute_table
 from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
 from fedmatch.protocol.messages import Rejected
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.releases.kinds import KINDS
-from fedmatch.site.daemon.release_jobs import (
-    FRAME_HEADER_BYTES,
-    ColumnJob,
-    FilterJob,
-    Job,
-    JobOutput,
-    JobResult,
-    PopulationJob,
-    SummaryJob,
-    encode_frame,
-)
+from fedmatch.site.atlas_embedding import compute_summary, read_embedding
+from fedmatch.site.daemon.workers.jobs import ColumnJob, FilterJob, Job, JobOutput, JobResult, PopulationJob, SummaryJob
 from fedmatch.site.storage.atlases import create_atlas_store
 from fedmatch.site.storage.catalog import Registration, find_version
 from fedmatch.site.storage.datasets import open_dataset
@@ -34,13 +19,9 @@ from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.results import read_record, read_stored_result
 from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
 from fedmatch.storage.limits import describe_memory_error
-from fedmatch.system import configure_allocator
 
 
 def _run_atlas_job(layout: SiteLayout, registration: Registration, job: SummaryJob | PopulationJob) -> ReleaseContent:
-    from fedmatch.atlas.populations import compute_table
-    from fedmatch.site.atlas_embedding import compute_summary, read_embedding
-
     key = job.atlas_key if isinstance(job, SummaryJob) else job.request.key
     if (atlas := create_atlas_store(layout).read_file(key)) is None:
         raise UnavailableError(f"atlas {key} is lost")
@@ -105,12 +86,3 @@ def compute_output(directory: Path, job: Job) -> JobOutput:
     except (FedmatchError, OSError) as error:
         rejection = _convert_error(job, error)
         return JobOutput(rejection, None if rejection.kind == "unavailable" else source_digest)
-
-
-if __name__ == "__main__":
-    os.nice(int(sys.argv[2]))
-    configure_allocator()
-    while header := sys.stdin.buffer.read(FRAME_HEADER_BYTES):
-        next_job = msgspec.msgpack.decode(sys.stdin.buffer.read(int.from_bytes(header)), type=Job)
-        sys.stdout.buffer.write(encode_frame(compute_output(Path(sys.argv[1]), next_job)))
-        sys.stdout.buffer.flush()
