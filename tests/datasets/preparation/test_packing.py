@@ -22,3 +22,10 @@ def test_any_rows_return_bit_for_bit(feature_count, density, value_count):
 def test_small_count_takes_one_byte():
     matrix = np.random.default_rng(0).poisson(1, (100, 1000)).astype(np.float32)
     assert len(encode_rows(pack_rows(compress_matrix(matrix), np.arange(100)))) < 1.01 * np.count_nonzero(matrix)
+
+
+def test_escaped_gaps_and_values_are_stored_as_byte_planes():
+    matrix = np.zeros((1, 1000), np.float32)
+    matrix[0, [300, 601, 902]] = 258
+    data = encode_rows(pack_rows(compress_matrix(matrix), np.arange(1)))
+    assert bytes([44, 44, 44, 1, 1, 1]) in data and bytes([2, 2, 2, 1, 1, 1]) in data

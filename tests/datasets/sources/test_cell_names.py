@@ -7,7 +7,8 @@ import pytest
 from anndata.utils import make_index_unique
 
 from fedmatch.datasets.sources import cell_names
-from fedmatch.datasets.sources.matrices import TemporaryArrays, TemporaryText
+from fedmatch.datasets.sources.matrices import TemporaryArrays
+from fedmatch.datasets.sources.text import TemporaryText
 
 REPEATED = [f"ü{number}" for number in np.random.default_rng(0).integers(40, size=100)]
 
@@ -17,7 +18,8 @@ def make_unique(names):
         text = TemporaryText(arrays := TemporaryArrays(file))
         for start in range(0, len(names), 7):
             text.append_values(pa.array(names[start : start + 7]))
-        return (result := cell_names.make_names_unique(text, arrays)).read_values().to_pylist(), result is not text
+        result = cell_names.make_names_unique(text, arrays)
+        return pa.chunked_array(result).to_pylist(), result is not text
 
 
 @pytest.mark.filterwarnings("ignore:Suffix used")
@@ -36,4 +38,7 @@ def test_different_names_with_one_hash_stay(monkeypatch):
     hash_names = cell_names.hash_names
     monkeypatch.setattr(cell_names, "hash_names", lambda names, seed: hash_names(names, seed) * np.uint64(seed == 1))
     assert make_unique(["a", "b", "c"]) == (["a", "b", "c"], False)
-    assert not cell_names.has_duplicates(pa.array(["a", "b", "c"]))
+    with tempfile.TemporaryFile() as file:
+        assert not cell_names.has_duplicates(
+            cell_names.join_texts([[pa.array(["a", "b", "c"])]], TemporaryArrays(file))
+        )

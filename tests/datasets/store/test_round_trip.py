@@ -157,7 +157,7 @@ def test_partition_holds_no_value_of_another_donor(tmp_path):
     manifest, directories = write_cells(tmp_path, cells, indices)
     file = FileReader([directories[0] / manifest.partitions[0].annotations_name])
     values = decode_array(file.read_segment(get_column_field("diagnosis"), 0).data)
-    assert values.type == pa.string() and values.buffers()[2].to_pybytes() == b"common" * (CELL_COUNT // 2)
+    assert len(values) == CELL_COUNT // 2 and values.dictionary.buffers()[2].to_pybytes() == b"common"
 
 
 def read_everything(manifest, directories):
@@ -229,3 +229,11 @@ def test_memory_is_a_fraction_of_the_matrix_with_interleaved_donors(tmp_path, mo
     assert total == cells.matrix.sum(dtype=np.float64)
     assert peak_bytes < cells.matrix.nbytes / 4
     assert 0.7 < estimate_batch_size(cells, 0) / sum(path.stat().st_size for path in directories[0].iterdir()) < 1.3
+
+
+def test_row_number_and_label_of_a_cell_take_about_a_byte(tmp_path):
+    generator, cell_count = np.random.default_rng(0), 50_000
+    labels = generator.choice(["B cell", "CD4 T cell", "classical monocyte"], cell_count)
+    cells = MemoryCells(np.ones((cell_count, 2), np.float32), {"label": labels})
+    _, (directory, _) = write_cells(tmp_path, cells, generator.integers(4, size=cell_count))
+    assert sum(path.stat().st_size for path in directory.glob("*.annotations")) < 1.5 * cell_count

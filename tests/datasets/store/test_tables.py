@@ -38,6 +38,7 @@ def test_each_file_is_parsed_once_for_all_annotations(tmp_path, monkeypatch, fil
     options = SourceOptions(samples=samples, exclusions=(Exclusion("cell_type", ("debris",)),))
     with open_source(path, "protein", options) as source:
         expected = {name: format_values(source.read_column(name)) for name in source.column_names}
+    with open_source(path, "protein", options) as source:
         source.read_cell_names()
         with patch.object(pyarrow.csv, "open_csv", wraps=pyarrow.csv.open_csv) as open_csv:
             stored = StoredCells(*write_cells(tmp_path, source, np.arange(source.cell_count) % 3))

@@ -1,6 +1,7 @@
 """A compact form of sparse rows, with one byte for a typical count. See journal/prepare-sampling.md."""
 
 from collections.abc import Sequence
+from itertools import starmap
 from typing import NamedTuple
 
 import msgspec
@@ -8,10 +9,11 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.blocks import Block, compute_offsets
-from fedmatch.numerics.kernels import compile_borrowing
+from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
 from fedmatch.numerics.vectors import freeze_array
 
 _ESCAPE = 15
+_CODES = np.arange(_ESCAPE, dtype=np.uint8)
 
 
 class PackedRows(NamedTuple):
@@ -40,21 +42,31 @@ class PackedRows(NamedTuple):
         )
 
 
+@compile_inlined
+def _compute_level(value: np.float32) -> np.int32:
+    level = np.int32(min(value, np.float32(_ESCAPE)) if value > np.float32(1) else np.float32(1))
+    return np.int32(level - 1 if np.float32(level) == value else _ESCAPE)
+
+
 @compile_borrowing
 def _pack_entries(block: Block, rows: Array, codes: Array, gaps: Array, values: Array) -> tuple[int, int]:
-    """Return the numbers of `gaps` and `values`. The loop has no branch, so it writes one past the last of each."""
-    code_count = gap_count = value_count = np.uint64(0)
+    """Return the numbers of `gaps` and `values`. The loops have no branch, so they write one past the last of each."""
+    code_count, gap_count, value_count = 0, np.uint64(0), np.uint64(0)
     for row in rows:
-        previous = -1
-        for entry in range(np.uint64(block.offsets[row]), np.uint64(block.offsets[row + 1])):
-            gap, value = block.features[entry] - previous - 1, block.values[entry]
-            previous = block.features[entry]
-            is_small = (value >= 1) & (value <= _ESCAPE) & (value == np.rint(value))
-            codes[code_count] = min(gap, _ESCAPE) | (np.int32(value if is_small else np.float32(_ESCAPE + 1)) - 1) << 4
-            gaps[gap_count], values[value_count] = gap, value
-            code_count += np.uint64(1)
-            gap_count += np.uint64(gap >= _ESCAPE)
-            value_count += np.uint64(not is_small)
+        features = block.features[block.offsets[row] : block.offsets[row + 1]]
+        row_values, row_codes = block.values[block.offsets[row] : block.offsets[row + 1]], codes[code_count:]
+        code_count, previous, max_level = code_count + len(features), -1, np.int32(0)
+        for entry in range(len(features)):  # This one vectorises.
+            level = _compute_level(row_values[entry])
+            row_codes[entry], max_level = level << 4, max(max_level, level)
+        if max_level == _ESCAPE:
+            for entry in range(len(features)):
+                values[value_count] = row_values[entry]
+                value_count += np.uint64(row_codes[entry] == _ESCAPE << 4)
+        for entry in range(len(features)):
+            gaps[gap_count] = gap = features[entry] - previous - 1
+            row_codes[entry] |= min(gap, _ESCAPE)
+            previous, gap_count = features[entry], gap_count + np.uint64(gap >= _ESCAPE)
     return int(gap_count), int(value_count)
 
 
@@ -68,20 +80,19 @@ def pack_rows(block: Block, rows: Array) -> PackedRows:
 
 
 @compile_borrowing
-def _unpack_entries(packed: PackedRows, rows: Array, block: Block) -> None:
-    """`packed.gaps` and `packed.values` have one further element, which the loop without a branch may read."""
-    code_index = gap_index = value_index = np.uint64(0)
-    for row in rows:
-        feature = -1
-        for entry in range(np.uint64(block.offsets[row]), np.uint64(block.offsets[row + 1])):
-            gap, level = packed.codes[code_index] & _ESCAPE, packed.codes[code_index] >> 4
-            feature += 1 + gap + (packed.gaps[gap_index] - _ESCAPE & -np.int64(gap == _ESCAPE))
-            escaped, small = np.float32(packed.values[value_index]).view(np.int32), np.float32(level + 1).view(np.int32)
-            block.features[entry] = feature
-            block.values[entry] = np.int32(small ^ (small ^ escaped) & -np.int64(level == _ESCAPE)).view(np.float32)
-            code_index += np.uint64(1)
-            gap_index += np.uint64(gap == _ESCAPE)
-            value_index += np.uint64(level == _ESCAPE)
+def _unpack_entries(lengths: Array, codes: Array, steps: Array, values: Array, rows: Array, block: Block) -> None:
+    """`steps` and `values` start with the meanings of the codes below `_ESCAPE`, so the loop needs no branch."""
+    code_count, step_index, value_index = 0, np.uint64(0), np.uint64(0)
+    for index in range(len(rows)):
+        features, row_values = block.features[block.offsets[rows[index]] :], block.values[block.offsets[rows[index]] :]
+        row_codes, feature = codes[code_count : code_count + lengths[index]], -1
+        code_count += len(row_codes)
+        for entry in range(len(row_codes)):
+            gap, level = np.uint64(row_codes[entry] & _ESCAPE), np.uint64(row_codes[entry] >> 4)
+            has_gap, has_value = np.uint64(gap == _ESCAPE), np.uint64(level == _ESCAPE)
+            feature += steps[gap + has_gap * step_index]
+            features[entry], row_values[entry] = feature, values[level + has_value * value_index]
+            step_index, value_index = step_index + has_gap, value_index + has_value
 
 
 def unpack_rows(parts: Sequence[PackedRows], rows: Array | None = None) -> Block:
@@ -92,27 +103,33 @@ def unpack_rows(parts: Sequence[PackedRows], rows: Array | None = None) -> Block
     offsets, start = compute_offsets(lengths), 0
     block = Block(offsets, np.empty(offsets[-1], np.int32), np.empty(offsets[-1], np.float32))
     for part in parts:
-        gaps, values = np.zeros(len(part.gaps) + 1, np.int32), np.zeros(len(part.values) + 1, np.float32)
-        gaps[:-1], values[:-1] = part.gaps, part.values
-        codes = freeze_array(part.codes, np.uint8)
-        _unpack_entries(PackedRows(part.lengths, codes, gaps, values), rows[start : start + len(part.lengths)], block)
+        steps = np.concatenate([_CODES, part.gaps], dtype=np.int32)
+        steps += 1
+        values, codes = np.concatenate([_CODES + 1, part.values], dtype=np.float32), freeze_array(part.codes, np.uint8)
+        _unpack_entries(part.lengths, codes, steps, values, rows[start : start + len(part.lengths)], block)
         start += len(part.lengths)
     return block
 
 
-def _narrow_array(values: Array) -> Array:
-    with np.errstate(invalid="ignore"):
-        narrowed = values.astype(np.uint16) if values.itemsize > 2 else values
-    return narrowed if np.array_equal(narrowed, values) else values
+def _encode_array(values: Array) -> tuple[str, memoryview]:
+    """Return the narrowest exact data type, and the first byte of every element, then the second, and so on."""
+    if values.itemsize > 2 and values.min(initial=0) >= 0 and (maximum := values.max(initial=0)) < 2**16:
+        narrowed = values.astype(np.min_scalar_type(int(maximum)))
+        values = narrowed if values.dtype.kind == "i" or np.array_equal(narrowed, values) else values
+    return values.dtype.str, np.ascontiguousarray(values.view(np.uint8).reshape(-1, values.itemsize).T).ravel().data
+
+
+def _decode_array(data_type: str, content: memoryview) -> Array:
+    planes = np.frombuffer(content.toreadonly(), np.uint8).reshape(np.dtype(data_type).itemsize, -1)
+    return (np.stack(list(planes), axis=1) if len(planes) > 1 else planes).ravel().view(data_type)
 
 
 def encode_rows(packed: PackedRows) -> bytes:
-    """Return a MessagePack list with the data type and the bytes of each array, which is uint16 if that is exact."""
-    return msgspec.msgpack.encode([(array.dtype.str, array.data) for array in map(_narrow_array, packed)])
+    """Return a MessagePack list with the data type and the byte planes of each array."""
+    return msgspec.msgpack.encode(list(map(_encode_array, packed)))
 
 
 def decode_rows(data: bytes | memoryview) -> PackedRows:
-    """Return read-only arrays. Their data types may be narrower than those of `pack_rows`."""
-    items = msgspec.msgpack.decode(data, type=list[tuple[str, memoryview]])
-    lengths, *others = (np.frombuffer(content.toreadonly(), data_type) for data_type, content in items)
+    """The data types of the arrays may be narrower than those of `pack_rows`."""
+    lengths, *others = starmap(_decode_array, msgspec.msgpack.decode(data, type=list[tuple[str, memoryview]]))
     return PackedRows(lengths.astype(np.int32), *others)

@@ -1,7 +1,7 @@
 """The values of annotation columns: their spellings in several files, and their comparison with exclusions."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from decimal import Decimal
 
 import numpy as np
@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.base import Exclusion
 from fedmatch.datasets.sources.cell_file import list_names
+from fedmatch.datasets.sources.text import Text, resize_blocks
 from fedmatch.delimited import MISSING_VALUES
 from fedmatch.errors import InputError
 
@@ -29,10 +30,14 @@ class AbsentExclusionError(InputError):
     exclusion: Exclusion
 
 
-def encode_text(values: pa.Array) -> pd.Categorical:
-    categories = pc.unique(values).drop_null().sort()
-    codes = pc.index_in(values, value_set=categories).fill_null(-1).to_numpy()
-    return pd.Categorical.from_codes(codes, pd.Index(categories.to_pandas()))
+def encode_text(text: Text) -> pd.Categorical:
+    categories = pc.unique(pa.chunked_array(map(pc.unique, text), pa.string())).drop_null().sort()
+    code_type = np.min_scalar_type(-len(categories) - 1)
+    codes = (
+        pc.index_in(values, value_set=categories).fill_null(-1).to_numpy().astype(code_type)
+        for values in resize_blocks(text, max(_CODES_PER_COUNT, len(categories)))  # Each call hashes `categories`.
+    )
+    return pd.Categorical.from_codes(np.concatenate([np.zeros(0, code_type), *codes]), pd.Index(categories.to_pandas()))
 
 
 def decode_column(column: pd.Categorical) -> pa.Array:
@@ -93,16 +98,20 @@ def _unify_spellings(files: list[list[str]]) -> list[list[str]]:
     return [list(map(_format_float, file)) if all(map(_FLOAT.fullmatch, file)) else file for file in files]
 
 
-def may_respell(files: Sequence[pa.Array]) -> bool:
+def may_respell(files: Sequence[Text]) -> bool:
     """Return False if `concatenate_annotations` changes no value of `files`, which hold each cell's text."""
 
-    def match_values(values: pa.Array, pattern: str) -> pa.Array:
-        return pc.match_substring_regex(values, f"^({pattern})$")
+    def match_values(text: Text, pattern: str) -> Iterator[pa.Array]:
+        blocks = (pc.match_substring_regex(values, f"^({pattern})$").drop_null() for values in text)
+        return filter(len, blocks)
 
-    if all(pc.all(match_values(file, "(?i:true|false)"), min_count=0).as_py() for file in files):
+    def are_floats(text: Text) -> bool:
+        return {pc.all(block).as_py() for block in match_values(text, _FLOAT.pattern)} == {True}
+
+    if all(pc.all(block).as_py() for text in files for block in match_values(text, "(?i:true|false)")):
         return True
-    has_integer = any(pc.any(match_values(file, _INTEGER.pattern)).as_py() for file in files)
-    return has_integer and any(pc.all(match_values(file, _FLOAT.pattern)).as_py() for file in files)
+    has_integer = any(pc.any(block).as_py() for text in files for block in match_values(text, _INTEGER.pattern))
+    return has_integer and any(map(are_floats, files))
 
 
 def concatenate_annotations(parts: Sequence[pd.Categorical], *, unifies_spellings: bool = True) -> pd.Categorical:

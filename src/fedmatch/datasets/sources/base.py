@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack
 from typing import TYPE_CHECKING, Literal, Self
 
@@ -162,11 +162,14 @@ class CellSource(ABC):
     def prefetch_columns(self, names: Sequence[str]) -> None:  # noqa: B027
         """Announce that all these annotations will be read, so that a file of rows is not parsed once for each."""
 
-    def read_column_values(self, name: str) -> pa.Array:
-        """Like `read_column`, as a dictionary array or, since that is slow to build for a measurement, a plain one."""
+    def read_column_values(self, name: str) -> Iterable[pa.Array]:
+        """Like `read_column`, as one dictionary array or, since that is slow to build for a measurement, plain blocks.
+
+        The call itself raises the error of an unreadable column.
+        """
         from fedmatch.datasets.sources.annotations import decode_column
 
-        return decode_column(self.read_column(name))
+        return [decode_column(self.read_column(name))]
 
     @abstractmethod
     def read_coordinates(self) -> Array | None:

@@ -11,7 +11,7 @@ import numpy as np
 import pandas as pd
 import pyarrow as pa
 
-from fedmatch.arrays import Array
+from fedmatch.arrays import Array, list_ranges
 from fedmatch.datasets.sources.base import SourceOptions, ValueScale
 from fedmatch.datasets.sources.hdf5_pool import Hdf5Pool
 from fedmatch.datasets.sources.matrices import (
@@ -22,12 +22,14 @@ from fedmatch.datasets.sources.matrices import (
     read_blocks,
     sample_blocks,
 )
+from fedmatch.datasets.sources.text import Text
 from fedmatch.protocol.spec import Side
 
 CURRENT_RULES = {"rules": "0.5"}
 """The choice that distinguishes an interpretation from those which only the migration can read."""
 _SAMPLE_BLOCK_SIZE = 256
 _MAX_LISTED_NAMES = 10
+_ROWS_PER_MEAN = 2**16
 _MAX_FLOAT32_INTEGER = 2**24
 
 
@@ -70,8 +72,11 @@ def list_names(names: Iterable[object]) -> str:
 
 
 def combine_coordinates(axes: Sequence[Sequence[Array]]) -> Array:
-    """Return x and y, each the mean of its columns: a centroid, or the two sides of a bounding box."""
-    return np.column_stack([sum(values.astype(float) for values in axis) / len(axis) for axis in axes])
+    """Return float32 x and y, each the mean of its columns: a centroid, or the two sides of a bounding box."""
+    coordinates = np.empty((len(axes[0][0]), len(axes)), np.float32)
+    for rows in list_ranges(len(coordinates), _ROWS_PER_MEAN):
+        coordinates[rows].T[:] = [sum(values[rows].astype(float) for values in axis) / len(axis) for axis in axes]
+    return coordinates
 
 
 def number_duplicates(names: Sequence[str]) -> tuple[str, ...]:
@@ -123,7 +128,7 @@ class CellFile(ABC):
         """Return the values of a numeric column."""
 
     @abstractmethod
-    def read_text(self, index: int) -> pa.Array:
+    def read_text(self, index: int) -> Text:
         """Return the values of any column as strings."""
 
     def prefetch_text(self, indices: Sequence[int]) -> None:  # noqa: B027
@@ -182,14 +187,14 @@ class MatrixFile(CellFile):
     def read_numbers(self, index: int) -> Array:
         return self._read_column(self._matrix, index)
 
-    def read_text(self, index: int) -> pa.Array:
+    def read_text(self, index: int) -> Text:
         values = self.read_numbers(index)
         if (np.abs(values) >= _MAX_FLOAT32_INTEGER).any():
             exact_values = self._read_column(self._open_matrix(np.float64), index)
             present = exact_values[~np.isnan(exact_values)]
             if np.abs(present).max() < 2**63 and np.array_equal(present, np.rint(present)):
-                return self._format_integers(index, exact_values)
-        return pa.array(values, from_pandas=True).cast(pa.string())
+                return [self._format_integers(index, exact_values)]
+        return [pa.array(values, from_pandas=True).cast(pa.string())]
 
     def _format_integers(self, index: int, values: Array) -> pa.Array:
         """`values` are those of the column `index`, and too large for float32."""

@@ -49,7 +49,7 @@ class CellMetadata:
             )
 
     def read_column(self, name: str) -> pd.Categorical:
-        return encode_text(self._table.read_all_rows(self.columns[name], pa.string()).take(self._rows))
+        return encode_text([self._table.read_all_rows(self.columns[name], pa.string()).take(self._rows)])
 
     def read_coordinates(self) -> Array | None:
         names = [column.name if column.content == "numbers" else "" for column in self._table.columns]
@@ -57,4 +57,4 @@ class CellMetadata:
             [np.asarray(self._table.read_all_rows(index, pa.float64()).take(self._rows)) for index in axis]
             for axis in find_coordinate_columns(names)
         ]
-        return combine_coordinates(axes).astype(np.float32) if axes else None
+        return combine_coordinates(axes) if axes else None

@@ -1,5 +1,7 @@
 """Cell names in blocks. Their hashes show whether they are unique, with 8 bytes of memory for each."""
 
+from collections.abc import Sequence
+
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -7,12 +9,14 @@ import pyarrow.compute as pc
 from anndata.utils import make_index_unique
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.matrices import TemporaryArrays, TemporaryText, collect_rows
+from fedmatch.datasets.sources.matrices import TemporaryArrays, collect_rows
+from fedmatch.datasets.sources.text import TemporaryText, Text, resize_blocks
 from fedmatch.numerics.kernels import compile_borrowing
 from fedmatch.storage.limits import check_memory
 
 _FNV_OFFSET = 0xCBF29CE484222325
 _BYTES_PER_PYTHON_NAME = 250
+_NAMES_PER_JOIN = 2**18
 
 
 def encode_cell_names(cell_names: pa.Array) -> tuple[Array, Array]:
@@ -48,13 +52,22 @@ def _count_repeats(hashes: Array) -> int:
     return int(np.count_nonzero(hashes[1:] == hashes[:-1]))
 
 
-def has_duplicates(names: pa.Array) -> bool:
-    """A missing name counts as one. Two independent hashes do not both collide."""
-    return names.null_count > 0 or all(_count_repeats(hash_names(names, seed)) for seed in (_FNV_OFFSET, 1))
-
-
 def _hash_text(text: TemporaryText, seed: int = _FNV_OFFSET) -> Array:
-    return collect_rows((hash_names(names, seed) for names in text.iterate_values()), (len(text),), np.uint64)
+    return collect_rows((hash_names(names, seed) for names in text), (text.value_count,), np.uint64)
+
+
+def has_duplicates(text: TemporaryText) -> bool:
+    """A missing name counts as one. Two independent hashes do not both collide."""
+    has_nulls = any(names.null_count for names in text)
+    return has_nulls or all(_count_repeats(_hash_text(text, seed)) for seed in (_FNV_OFFSET, 1))
+
+
+def join_texts(texts: Sequence[Text], arrays: TemporaryArrays) -> TemporaryText:
+    """Return each cell's values in `texts` with underscores between them."""
+    result = TemporaryText(arrays)
+    for blocks in zip(*(resize_blocks(text, _NAMES_PER_JOIN) for text in texts), strict=True):
+        result.append_values(pc.binary_join_element_wise(*blocks, "_"))
+    return result
 
 
 def _count_earlier_copies(hashes: Array) -> Array:
@@ -69,8 +82,8 @@ def _count_earlier_copies(hashes: Array) -> Array:
 
 def _append_suffixes(text: TemporaryText, arrays: TemporaryArrays) -> TemporaryText:
     counts, result = _count_earlier_copies(_hash_text(text)), TemporaryText(arrays)
-    for names in text.iterate_values():
-        numbers = pa.array(counts[len(result) : len(result) + len(names)])
+    for names in text:
+        numbers = pa.array(counts[result.value_count : result.value_count + len(names)])
         suffixed = pc.binary_join_element_wise(names, numbers.cast(pa.string()), "-")
         result.append_values(pc.if_else(pc.greater(numbers, 0), suffixed, names))
     return result
@@ -78,14 +91,15 @@ def _append_suffixes(text: TemporaryText, arrays: TemporaryArrays) -> TemporaryT
 
 def make_names_unique(text: TemporaryText, arrays: TemporaryArrays) -> TemporaryText:
     """Return `text` itself if it has no repeated name, and otherwise the names of `make_index_unique`."""
-    has_nulls = any(names.null_count for names in text.iterate_values())
+    has_nulls = any(names.null_count for names in text)
     if not has_nulls:
         if not (repeat_count := _count_repeats(_hash_text(text))):
             return text
         has_collision = repeat_count != _count_repeats(_hash_text(text, 1))
         if not (has_collision or _count_repeats(_hash_text(result := _append_suffixes(text, arrays)))):
             return result
-    check_memory(_BYTES_PER_PYTHON_NAME * len(text), f"numbering the repeated names of {len(text):,} cells")
-    index, result = pd.Index(text.read_values().to_pandas()), TemporaryText(arrays)
+    cell_count = text.value_count
+    check_memory(_BYTES_PER_PYTHON_NAME * cell_count, f"numbering the repeated names of {cell_count:,} cells")
+    index, result = pd.Index(pa.chunked_array(text, pa.string()).to_pandas()), TemporaryText(arrays)
     result.append_values(pa.array(make_index_unique(index), pa.string()))
     return result if has_nulls or not index.is_unique else text

@@ -3,7 +3,7 @@
 import re
 from abc import abstractmethod
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from functools import cache
 from itertools import takewhile
@@ -18,7 +18,8 @@ import pyarrow.parquet
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import CellFile, Column, ReadContext
-from fedmatch.datasets.sources.matrices import Matrix, TemporaryDenseMatrix, TemporaryText
+from fedmatch.datasets.sources.matrices import Matrix, StoredArray, TemporaryDenseMatrix, collect_rows
+from fedmatch.datasets.sources.text import TemporaryText, Text
 from fedmatch.datasets.sources.vocabulary import find_id_columns
 from fedmatch.delimited import (
     MISSING_VALUES,
@@ -44,12 +45,17 @@ _SUMMARY_ROW_NAMES = ("total", "totals", "grand total", "sum", "mean", "average"
 
 
 class CellTable(CellFile):
-    """Parses the table once, keeping the features in a temporary file and the ids and coordinates in memory."""
+    """Parses the table once, keeping the features, the ids and the coordinates in a temporary file."""
 
     format_name = "cell table"
     is_table = True
     _scalar_indices: Sequence[int]
     """The columns that can be read as text."""
+
+    def __init__(self, path: Path, context: ReadContext) -> None:
+        super().__init__(path, context)
+        self._texts: dict[int, TemporaryText] = {}
+        """The cells' values in the columns that have been read as text."""
 
     @abstractmethod
     def _read_batches(self, column_types: Mapping[int, pa.DataType]) -> Iterator[dict[int, pa.Array]]:
@@ -97,8 +103,11 @@ class CellTable(CellFile):
         types = dict.fromkeys([*feature_indices, *coordinate_indices], pa.float64())
         if id_index is not None:
             types[id_index] = pa.string()
-        masks = [np.empty(0, bool)]
-        kept: dict[int, list[pa.Array]] = {index: [] for index in (id_index, *coordinate_indices) if index is not None}
+        masks, arrays = [np.empty(0, bool)], self.context.temporary_arrays
+        ids = TemporaryText(arrays)
+        self._numbers: dict[int, list[tuple[StoredArray, int]]] = {
+            index: [] for index in coordinate_indices if index != id_index
+        }
 
         def read_blocks() -> Iterator[Array]:
             row_count = 0
@@ -107,8 +116,10 @@ class CellTable(CellFile):
                 is_cell = ~np.isnan(values).all(axis=1)
                 if id_index is not None:
                     is_cell |= batch[id_index].is_valid().to_numpy(zero_copy_only=False)
-                for index, parts in kept.items():
-                    parts.append(batch[index].filter(is_cell))
+                    ids.append_values(batch[id_index].filter(is_cell))
+                for index, parts in self._numbers.items():
+                    numbers = batch[index].to_numpy(zero_copy_only=False)[is_cell]
+                    parts.append((arrays.append(numbers), len(numbers)))
                 masks.append(is_cell)
                 values = values[is_cell]
                 if not np.isfinite(values).all():
@@ -121,11 +132,11 @@ class CellTable(CellFile):
                 row_count += len(values)
                 yield values
 
-        matrix = TemporaryDenseMatrix(read_blocks(), len(feature_indices), self.context.temporary_arrays)
+        matrix = TemporaryDenseMatrix(read_blocks(), len(feature_indices), arrays)
         self._is_cell = np.concatenate(masks)
-        self._loaded = {index: pa.chunked_array(parts, types[index]).combine_chunks() for index, parts in kept.items()}
-        if id_index is not None and matrix.row_count:
-            _check_ids(self._loaded[id_index])
+        if id_index is not None:
+            self._texts[id_index] = ids
+            _check_ids(ids)
         if not self._is_cell.all():
             self._check_skipped_rows()
         return matrix
@@ -150,29 +161,41 @@ class CellTable(CellFile):
             self.warnings.append("rows without any value are left out; they count in the other cells' row numbers")
         return np.flatnonzero(self._is_cell)
 
-    def _read_column(self, index: int, data_type: pa.DataType) -> pa.Array:
-        if index in self._loaded and self._loaded[index].type == data_type:
-            return self._loaded[index]
-        return self.read_all_rows(index, data_type).filter(self._is_cell)
-
     def read_all_rows(self, index: int, data_type: pa.DataType) -> pa.Array:
         """Return a column with the rows that are no cells. It does not require `load_matrix`."""
         parts = [batch[index] for batch in self._read_batches({index: data_type})]
         return pa.chunked_array(parts, data_type).combine_chunks()
 
     def read_numbers(self, index: int) -> Array:
-        return self._read_column(index, pa.float64()).to_numpy(zero_copy_only=False)
+        if index not in self._numbers:
+            return self.read_all_rows(index, pa.float64()).to_numpy(zero_copy_only=False)[self._is_cell]
+        blocks = (self.context.temporary_arrays.read(stored, 0, count) for stored, count in self._numbers[index])
+        return collect_rows(blocks, (int(np.count_nonzero(self._is_cell)),), np.float64)
 
-    def read_text(self, index: int) -> pa.Array:
-        return self._read_column(index, pa.string())
+    def _store_texts(self, indices: Iterable[int]) -> None:
+        texts = {index: TemporaryText(self.context.temporary_arrays) for index in indices if index not in self._texts}
+        start = 0
+        for batch in self._read_batches(dict.fromkeys(texts, pa.string())) if texts else ():
+            for index, values in batch.items():
+                texts[index].append_values(values.filter(self._is_cell[start : start + len(values)]))
+            start += len(values)
+        self._texts |= texts
+
+    def read_text(self, index: int) -> Text:
+        self._store_texts([index])
+        return self._texts[index]
 
 
-def _check_ids(ids: pa.Array) -> None:
-    if ids.null_count:
-        raise InputError(f"cell {pc.index(ids.is_null(), True).as_py() + 1} (counting from 1) has values but no id")
-    is_summary = pc.is_in(pc.utf8_rtrim(pc.utf8_lower(ids), ":"), pa.array(_SUMMARY_ROW_NAMES))
-    if summary_ids := ids.filter(is_summary).to_pylist():
-        raise InputError(f"its row {summary_ids[0]!r} is a summary and not a cell; remove it")
+def _check_ids(text: Text) -> None:
+    start = 0
+    for ids in text:
+        if ids.null_count:
+            row = start + pc.index(ids.is_null(), True).as_py()
+            raise InputError(f"cell {row + 1} (counting from 1) has values but no id")
+        is_summary = pc.is_in(pc.utf8_rtrim(pc.utf8_lower(ids), ":"), pa.array(_SUMMARY_ROW_NAMES))
+        if summary_ids := ids.filter(is_summary).to_pylist():
+            raise InputError(f"its row {summary_ids[0]!r} is a summary and not a cell; remove it")
+        start += len(ids)
 
 
 def _describe_text_column(name: str, values: Sequence[str]) -> Column:
@@ -346,20 +369,10 @@ class TextTable(CellTable):
             list(takewhile(lambda index: not names[index] and sample[index], range(len(names)))), sample
         )
         self.details = {"delimiter": repr(self._delimiter), "header line": str(self._header_line)}
-        self._prefetched: dict[int, TemporaryText] = {}
 
     def prefetch_text(self, indices: Sequence[int]) -> None:
-        columns = {index: TemporaryText(self.context.temporary_arrays) for index in indices}
         with suppress(InputError):  # `read_text` reports it for the column that causes it.
-            for batch in self._read_batches(dict.fromkeys(indices, pa.string())) if indices else ():
-                for index, values in batch.items():
-                    columns[index].append_values(values)
-            self._prefetched = columns
-
-    def read_text(self, index: int) -> pa.Array:
-        if index in self._prefetched:
-            return self._prefetched[index].read_values().filter(self._is_cell)
-        return super().read_text(index)
+            self._store_texts(indices)
 
     def _align_header(self, layout: Layout) -> list[str]:
         """Return the header, extended if every row has a leading name (R's write.table) or a trailing delimiter."""

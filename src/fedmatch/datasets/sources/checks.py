@@ -140,10 +140,10 @@ def check_long_format(columns: Sequence[Column], assignments: Sequence[Assignmen
         )
 
 
-def check_background_rows(columns: Sequence[Column], id_index: int, ids: pa.Array, matrix: Matrix) -> None:
+def check_background_rows(columns: Sequence[Column], id_index: int, ids: Iterable[pa.Array], matrix: Matrix) -> None:
     """Raise InputError if the rows with the id 0 hold all that lies outside the cells of a segmentation mask."""
-    is_zero = pc.match_substring_regex(ids, r"^0(\.0+)?$").fill_null(False)
-    rows = np.flatnonzero(is_zero.to_numpy(zero_copy_only=False))[:16].tolist()
+    is_zero = pa.chunked_array(pc.match_substring_regex(block, r"^0(\.0+)?$").fill_null(False) for block in ids)
+    rows = np.flatnonzero(is_zero.to_numpy())[:16].tolist()
     if not rows:
         return
     name = columns[id_index].name

@@ -6,7 +6,7 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from functools import cached_property, partial
-from itertools import pairwise
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -46,7 +46,7 @@ from fedmatch.datasets.sources.cell_file import (
     number_duplicates,
 )
 from fedmatch.datasets.sources.cell_metadata import CellMetadata
-from fedmatch.datasets.sources.cell_names import has_duplicates, make_names_unique
+from fedmatch.datasets.sources.cell_names import has_duplicates, join_texts, make_names_unique
 from fedmatch.datasets.sources.cell_tables import CellTable
 from fedmatch.datasets.sources.checks import (
     check_background_rows,
@@ -80,12 +80,12 @@ from fedmatch.datasets.sources.matrices import (
     RowSubset,
     StackedMatrix,
     TemporaryArrays,
-    TemporaryText,
     read_blocks,
 )
 from fedmatch.datasets.sources.panel import ColumnReport, PanelRequiredError
 from fedmatch.datasets.sources.row_numbers import are_row_numbers
 from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
+from fedmatch.datasets.sources.text import MappedText, TemporaryText, Text, take_rows
 from fedmatch.datasets.sources.unmeasured import MIN_FILE_SIZE, Grouping, find_unmeasured_markers, is_batch_name
 from fedmatch.datasets.sources.vocabulary import is_field_name
 from fedmatch.datasets.sources.zarr_chunks import MissingChunkError
@@ -394,7 +394,7 @@ class FileSource(CellSource):
             for index in part.find_columns("id") if rows and part.header.field_columns else ():
                 kept_rows = np.arange(len(rows)) if self._rows is None else self._rows[rows.start : rows.stop] - start
                 with _report_errors(part.file.path):
-                    ids = part.file.read_text(index).take(kept_rows)
+                    ids = take_rows(part.file.read_text(index), kept_rows)
                     check_background_rows(part.file.columns, index, ids, RowSubset(matrix, kept_rows))
             start += matrix.row_count
         if self.side == "protein":
@@ -445,26 +445,26 @@ class FileSource(CellSource):
                     results.append(read_part(part, matrix.row_count))
         return results
 
-    def _read_ids(self, part: Part, id_index: int) -> pa.Array:
+    def _read_ids(self, part: Part, id_index: int) -> Text:
         """Return the ids; if they restart in each image, prefix them with the columns that identify the image."""
-        prefixes: list[pa.Array] = []
-        names = ids = part.file.read_text(id_index)
+        prefixes: list[Text] = []
+        names = join_texts([ids := part.file.read_text(id_index)], self._arrays)
         for index, column in enumerate(part.file.columns):
             if (
                 index != id_index
                 and (column.content == "index" or column.name in part.header.field_columns)
                 and has_duplicates(names)
             ):
-                values = part.file.read_text(index).fill_null("")
-                if pc.count_distinct(values).as_py() > 1:
+                values = MappedText(lambda block: block.fill_null(""), part.file.read_text(index))
+                if len({value for block in values for value in pc.unique(block)[:2].to_pylist()}) > 1:
                     prefixes.append(values)
-                    names = pc.binary_join_element_wise(*prefixes, ids, "_")
+                    names = join_texts([*prefixes, ids], self._arrays)
                     self._details[f"cell id prefix {len(prefixes)}"] = repr(column.name)
         return names
 
     def _iterate_part_names(self, part: Part, row_count: int) -> Iterator[pa.Array]:
         id_index, start, are_positional = next(iter(part.find_columns("id")), None), 0, True
-        for names in part.file.iterate_cell_names() if id_index is None else [self._read_ids(part, id_index)]:
+        for names in part.file.iterate_cell_names() if id_index is None else self._read_ids(part, id_index):
             are_positional = are_positional and are_row_numbers(names, np.arange(start, start + len(names)))
             start += len(names)
             yield names
@@ -498,13 +498,7 @@ class FileSource(CellSource):
 
     def iterate_cell_names(self) -> Iterator[pa.Array]:
         """Yield unique names; repeated ones get the suffixes that `AnnData.obs_names_make_unique` gives."""
-        start = 0
-        for names in self._names.iterate_values():
-            if self._rows is None:
-                yield names
-            else:
-                yield names.take(self._rows[slice(*np.searchsorted(self._rows, [start, start + len(names)]))] - start)
-            start += len(names)
+        return take_rows(self._names, self._rows)
 
     def read_cell_names(self) -> pa.Array:
         return pa.chunked_array(list(self.iterate_cell_names()), pa.string()).combine_chunks()
@@ -537,20 +531,19 @@ class FileSource(CellSource):
         with _report_errors(part.file.path):
             return part.file.read_numeric_annotation(name)
 
-    def read_column_values(self, name: str) -> pa.Array:
-        def read_part(part: Part, _: int) -> pa.Array:
-            return self._mask_texts(part.file.read_text(indices[part.file.path]).cast(pa.string()))
+    def read_column_values(self, name: str) -> Iterable[pa.Array]:
+        def read_part(part: Part, _: int) -> Text:
+            return MappedText(self._mask_texts, part.file.read_text(indices[part.file.path]))
 
         if (numbers := self._read_numeric_annotation(name)) is not None:
-            return self._mask_numbers(numbers if self._rows is None else numbers[self._rows])
+            return [self._mask_numbers(numbers if self._rows is None else numbers[self._rows])]
         candidates = ((part.file.path, self._find_text_column(part, name)) for part in self._parts)
         indices = {path: index for path, index in candidates if index is not None}
         if name not in self.column_names or len(indices) < len(self._parts):
             return super().read_column_values(name)
         if len(parts := self._read_parts(read_part)) > 1 and may_respell(parts):
             return super().read_column_values(name)
-        values = pa.concat_arrays(parts)
-        return values if self._rows is None else values.take(self._rows)
+        return take_rows(chain.from_iterable(parts), self._rows)
 
     def _read_column_parts(self, name: str) -> list[pd.Categorical]:
         if name not in self.column_names:

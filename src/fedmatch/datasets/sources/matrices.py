@@ -2,13 +2,12 @@
 
 import os
 import zlib
-from array import array as compact_array
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import IO, Any, NamedTuple, Protocol
 
 import h5py
 import numpy as np
-import pyarrow as pa
 from scipy.sparse import coo_array, csc_array, csr_array, vstack
 
 from fedmatch.arrays import Array
@@ -91,9 +90,6 @@ class TemporaryArrays:
     def __init__(self, file: IO[bytes]) -> None:
         self._file = file
 
-    def get_end_position(self) -> int:
-        return self._file.tell()
-
     def append(self, array: Array) -> StoredArray:
         position = self._file.tell()
         self._file.write(np.ascontiguousarray(array).data)
@@ -108,46 +104,24 @@ class TemporaryArrays:
         return array
 
 
-class TemporaryText:
-    """A column of strings, stored in a temporary file."""
-
-    def __init__(self, arrays: TemporaryArrays) -> None:
-        self._arrays, self._schema = arrays, pa.schema({"text": pa.string()})
-        self._ranges = compact_array("q")
-        """The position and the length of each part."""
-        self._value_count = 0
-
-    def __len__(self) -> int:
-        return self._value_count
-
-    def append_values(self, values: pa.Array) -> None:
-        data = np.frombuffer(pa.record_batch([values], self._schema).serialize(), np.uint8)
-        self._ranges.extend((self._arrays.append(data).position, len(data)))
-        self._value_count += len(values)
-
-    def iterate_values(self) -> Iterator[pa.Array]:
-        for position, length in zip(self._ranges[::2], self._ranges[1::2], strict=True):
-            data = self._arrays.read(StoredArray(position, np.dtype(np.uint8)), 0, length)
-            yield pa.ipc.read_record_batch(pa.py_buffer(data), self._schema)["text"]
-
-    def read_values(self) -> pa.Array:
-        return pa.chunked_array(list(self.iterate_values()), pa.string()).combine_chunks()
-
-
 class TemporaryDenseMatrix:
     """Consecutive `blocks` of rows, stored in a temporary file."""
 
     def __init__(self, blocks: Iterable[Array], column_count: int, arrays: TemporaryArrays) -> None:
         self._arrays, self._column_count = arrays, column_count
-        self._values = StoredArray(arrays.get_end_position(), np.dtype(np.float32))
-        self.row_count = 0
+        self._blocks, self._offsets = list[StoredArray](), [0]
         for block in blocks:
-            self._arrays.append(block.astype(np.float32, copy=False).ravel())
-            self.row_count += len(block)
+            self._blocks.append(arrays.append(block.astype(np.float32, copy=False).ravel()))
+            self._offsets.append(self._offsets[-1] + block.size)
+        self.row_count = self._offsets[-1] // column_count
 
     def read_rows(self, start: int, stop: int) -> Array:
-        values = self._arrays.read(self._values, start * self._column_count, stop * self._column_count)
-        return values.reshape(stop - start, self._column_count)
+        first, last, offsets = start * self._column_count, stop * self._column_count, self._offsets
+        parts = (
+            self._arrays.read(self._blocks[i], max(first - offsets[i], 0), min(last, offsets[i + 1]) - offsets[i])
+            for i in range(bisect_right(offsets, first) - 1, bisect_left(offsets, last))
+        )
+        return np.concatenate([np.zeros(0, np.float32), *parts]).reshape(stop - start, self._column_count)
 
 
 class _Segment(NamedTuple):

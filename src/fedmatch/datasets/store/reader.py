@@ -25,6 +25,7 @@ from fedmatch.datasets.store.segments import (
     ROWS_FIELD,
     VALUES_FIELD,
     decode_array,
+    decode_row_numbers,
     decode_values,
     get_column_field,
 )
@@ -54,7 +55,7 @@ class _BatchReader:
         self.values_files = [open_file(partition.values_name) for partition in batch.partitions]
         self.annotation_files = [open_file(partition.annotations_name) for partition in batch.partitions]
         self._rows = [
-            np.concatenate([part.to_numpy() for part in _read_cells(file, ROWS_FIELD, 0, partition.cell_count)])
+            np.concatenate(list(map(decode_row_numbers, _read_cells(file, ROWS_FIELD, 0, partition.cell_count))))
             for file, partition in zip(self.annotation_files, batch.partitions, strict=True)
         ]
         self.cell_count = sum(map(len, self._rows))

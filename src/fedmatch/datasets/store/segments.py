@@ -2,12 +2,14 @@
 
 import struct
 
+import numpy as np
 import pyarrow as pa
 
+from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.packing import PackedRows, decode_rows, encode_rows
 
 _LENGTH = struct.Struct("<Q")
-VALUES_FIELD, NAMES_FIELD, ROWS_FIELD = "values", "names", "rows"
+VALUES_FIELD, NAMES_FIELD, ROWS_FIELD = "values", "names", "row differences"
 COORDINATE_FIELDS = "x", "y"
 COLUMN_BLOCK_ROW_COUNT = 2**20
 """The input rows in a block of any field but the values."""
@@ -28,6 +30,21 @@ def encode_array(values: pa.Array) -> bytes:
 
 def decode_array(data: bytes) -> pa.Array:
     return pa.ipc.open_stream(data, options=pa.ipc.IpcReadOptions(use_threads=False)).read_next_batch()["values"]
+
+
+def encode_column(values: pa.Array) -> bytes:
+    """Text gets a dictionary of its own, because the offsets of plain strings take 3 bytes each after compression."""
+    return encode_array(values.dictionary_encode() if pa.types.is_string(values.type) else values)
+
+
+def encode_row_numbers(rows: pa.Array) -> bytes:
+    """Encode the differences of the ascending int32 `rows`."""
+    return encode_array(pa.array(np.diff(rows.to_numpy(), prepend=np.int32(0))))
+
+
+def decode_row_numbers(differences: pa.Array) -> Array:
+    """`differences` are those of one whole segment."""
+    return np.cumsum(differences.to_numpy(), dtype=np.int32)
 
 
 def encode_values(rows: PackedRows) -> bytes:

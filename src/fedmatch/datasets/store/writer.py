@@ -5,7 +5,7 @@ interleaved, and a reader finds a block of the input order in whole segments.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import chain, pairwise
 from pathlib import Path
 from typing import NamedTuple
@@ -24,6 +24,7 @@ from fedmatch.datasets.preparation.packing import PackedRows, pack_rows
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.annotations import count_codes
 from fedmatch.datasets.sources.base import CellSource
+from fedmatch.datasets.sources.text import resize_blocks
 from fedmatch.datasets.store.files import FileWriter
 from fedmatch.datasets.store.manifest import ANNOTATIONS_SUFFIX, VALUES_SUFFIX, Batch, Origin, Partition
 from fedmatch.datasets.store.segments import (
@@ -33,6 +34,8 @@ from fedmatch.datasets.store.segments import (
     ROWS_FIELD,
     VALUES_FIELD,
     encode_array,
+    encode_column,
+    encode_row_numbers,
     encode_values,
     get_column_field,
 )
@@ -91,24 +94,24 @@ def _split_rows(donors: Donors, rows: slice) -> Iterator[tuple[int, Array]]:
 
 
 def _write_field(
-    files: Sequence[_File], field: str, arrays: Iterable[pa.Array], donors: Donors, workers: Workers
+    files: Sequence[_File],
+    field: str,
+    arrays: Iterable[pa.Array],
+    donors: Donors,
+    workers: Workers,
+    encode: Callable[[pa.Array], bytes] = encode_array,
 ) -> None:
     """`arrays` hold the consecutive input rows. A dictionary is resolved, so no file has another donor's values."""
-
-    def list_blocks() -> Iterator[tuple[slice, pa.Array]]:
-        start = 0
-        for array in arrays:
-            for rows in split_range(len(array), COLUMN_BLOCK_ROW_COUNT):
-                yield slice(start + rows.start, start + rows.stop), array[rows]
-            start += len(array)
 
     def encode_block(item: tuple[slice, pa.Array]) -> list[tuple[int, pa.Array, bytes]]:
         block, segments = item[1].dictionary_decode() if pa.types.is_dictionary(item[1].type) else item[1], []
         for donor, rows in _split_rows(donors, item[0]):
-            segments.append((donor, (values := block.take(rows)), encode_array(values)))
+            segments.append((donor, (values := block.take(rows)), encode(values)))
         return segments
 
-    for donor, values, data in chain.from_iterable(workers.map_stream(encode_block, list_blocks())):
+    ranges = split_range(len(donors.indices), COLUMN_BLOCK_ROW_COUNT)
+    blocks = zip(ranges, resize_blocks(arrays, COLUMN_BLOCK_ROW_COUNT), strict=True)
+    for donor, values, data in chain.from_iterable(workers.map_stream(encode_block, blocks)):
         files[donor].append_array(field, values, data)
 
 
@@ -172,7 +175,8 @@ def _write_annotations(
 ) -> dict[str, str]:
     """Return the error of each unreadable column. One that nobody may ever use must not prevent the import."""
     ranges = split_range(len(donors.indices), COLUMN_BLOCK_ROW_COUNT)
-    _write_field(files, ROWS_FIELD, (pa.array(np.r_[rows], pa.int32()) for rows in ranges), donors, workers)
+    row_blocks = (pa.array(np.r_[rows], pa.int32()) for rows in ranges)
+    _write_field(files, ROWS_FIELD, row_blocks, donors, workers, encode_row_numbers)
     source.prefetch_columns(column_names)
     errors = {}
     for name in column_names:
@@ -181,7 +185,7 @@ def _write_annotations(
         except InputError as error:
             errors[name] = str(error)
             continue
-        _write_field(files, get_column_field(name), [column], donors, workers)
+        _write_field(files, get_column_field(name), column, donors, workers, encode_column)
     return errors
 
 

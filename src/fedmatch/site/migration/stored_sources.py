@@ -1,6 +1,6 @@
 """Opens a source with a stored interpretation, as the release that stored it did. See `readers` for the suffixes."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -57,7 +57,7 @@ class _Source03(FileSource):
         """An exclusion matched every spelling of its values, so the check in `read_column` does not apply."""
         return _match_any_case(_concatenate_verbatim(self._read_column_parts(exclusion.column)), exclusion)
 
-    def read_column_values(self, name: str) -> pa.Array:
+    def read_column_values(self, name: str) -> Iterable[pa.Array]:
         return CellSource.read_column_values(self, name)
 
     def read_column(self, name: str) -> pd.Categorical:
