@@ -5,7 +5,7 @@ import pytest
 
 from fedmatch.datasets.floors import meets_floors
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.preparation import assignment, stored_order
+from fedmatch.datasets.preparation import assignment, fitting, stored_order
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.preparation.sampling import plan_sampling
 from fedmatch.datasets.prepared import verify_dataset
@@ -155,3 +155,19 @@ def test_unsampled_tumour_cells_join_the_mixed_metacells_and_are_centred_like_th
     assert is_mixed[is_tumour & ~is_sampled].mean() == pytest.approx(is_mixed[is_tumour & is_sampled].mean(), abs=0.1)
     spreads = [dataset.cell_components[is_mixed & mask].std(axis=0).max() for mask in (is_sampled, ~is_sampled)]
     assert spreads[1] < 1.2 * spreads[0]
+
+
+@pytest.mark.parametrize(("model_cell_count", "is_fitted_again"), [(1000, False), (12_000, True)])
+def test_model_is_fitted_again_if_it_has_more_local_cells_than_a_donor_may_have_in_a_metacell(
+    tmp_path, monkeypatch, model_cell_count, is_fitted_again
+):
+    counts, fitted_cells = generate_counts(CELL_COUNT)[0], []
+    counts[np.flatnonzero(DONORS == "0")[:40], 20:24] += 1000
+    embed_sample = fitting.embed_sample
+    monkeypatch.setattr(fitting, "embed_sample", lambda *items: fitted_cells.append(items[1]) or embed_sample(*items))
+    monkeypatch.setattr("fedmatch.datasets.preparation.scan._MAX_MODEL_CELLS", model_cell_count)
+    dataset = prepare_file(write_matrix(tmp_path, counts, donor=DONORS), **OPTIONS | {"metacell_count": 1200})
+    local_cells = slice(dataset.shared_cell_count, None)
+    local_model_count = np.count_nonzero(dataset.cell_hashes[local_cells] < model_cell_count / CELL_COUNT * 2.0**64)
+    assert local_model_count > 0 and (local_model_count > 5) == is_fitted_again
+    assert list(map(len, fitted_cells)) == [CELL_COUNT, dataset.shared_cell_count][: 1 + is_fitted_again]

@@ -59,14 +59,16 @@ class _Group:
         self._cluster_keys = np.rint(compute_centroids(self._keys, clusters)).astype(np.int16)
         self._cluster_index = KeyIndex(self._cluster_keys, 1, 1)
 
-    def estimate_distances(self, points: Array, donors: Array) -> Array:
-        points = subtract_offsets(points, self._point_offsets, donors)
+    def center_points(self, points: Array, donors: Array) -> Array:
+        return subtract_offsets(points, self._point_offsets, donors)
+
+    def estimate_distances(self, points: Array) -> Array:
         nearest = self._cluster_index.find_keys(points, 1).ravel()
         return measure_distances(points, np.arange(len(points)), self._cluster_keys, nearest)
 
-    def find_metacells(self, points: Array, donors: Array) -> tuple[Array, Array]:
-        """Return the meta-cell of each of the whitened `points`, and its squared distance."""
-        denoised = (points := subtract_offsets(points, self._point_offsets, donors)).copy()
+    def find_metacells(self, points: Array) -> tuple[Array, Array]:
+        """Return the meta-cell of each of the whitened and centred `points`, and its squared distance."""
+        denoised = points.copy()
         if self._landmarks:
             self._landmarks.shrink_points(denoised)
         nearest = self._index.find_keys(denoised, 1).ravel()
@@ -85,15 +87,16 @@ class _MetacellSearch:
         """Return each cell's meta-cell. The `components` of a cell that joins a mixed lineage are centred in place."""
         points = whiten_components(components, self._whitening)
         if self._unmixed:
-            metacells, min_distances = self._unmixed.find_metacells(points, donors)
+            metacells, min_distances = self._unmixed.find_metacells(points)
         else:
             metacells, min_distances = np.empty(len(points), np.int32), np.full(len(points), np.iinfo(np.int64).max)
         choices = np.zeros(len(points), np.intp)
         if len(self._mixed) > 1:
-            choices = np.argmin([group.estimate_distances(points, donors) for group in self._mixed], axis=0)
+            estimates = [group.estimate_distances(group.center_points(points, donors)) for group in self._mixed]
+            choices = np.argmin(estimates, axis=0)
         for index, group in enumerate(self._mixed):
             rows = np.flatnonzero(choices == index)
-            nearest, distances = group.find_metacells(points.take(rows, axis=0), donors[rows])
+            nearest, distances = group.find_metacells(group.center_points(points.take(rows, axis=0), donors[rows]))
             rows = rows[is_nearer := distances < min_distances[rows]]
             metacells[rows] = nearest[is_nearer]
             components[rows] = subtract_offsets(components.take(rows, axis=0), group.offsets, donors[rows])

@@ -1,7 +1,8 @@
 """Principal components, fitted on a sample of cells and applied to all of them."""
 
 from dataclasses import dataclass, fields
-from functools import cached_property, partial
+from functools import cached_property, partial, reduce
+from operator import iadd
 from typing import NamedTuple
 
 import numpy as np
@@ -12,13 +13,15 @@ from fedmatch.datasets.preparation.normalization import FeatureMoments, Normaliz
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.errors import InputError
-from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_kernel
+from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined, compile_kernel
 from fedmatch.numerics.linear_algebra import decompose_symmetric, multiply_matrices, sum_rows
 
 _COMPONENT_COUNT = 50
 _SUBSPACE_SIZE = 64
 _UNWEIGHTED_ITERATION_COUNT = 3
 _WEIGHTED_ITERATION_COUNT = 4
+_ROUGH_ITERATION_COUNT, _ROUGH_BLOCK_COUNT = 2, 24
+"""The first iterations of each fit only improve the starting basis, so they read about 12 million values."""
 _SIGNAL_COMPONENT_COUNT = 20
 _VARIABLE_FEATURE_COUNT = 5000
 _CAP_RANK = 10
@@ -41,7 +44,7 @@ class Standardization(NamedTuple):
     def scale_block(self, block: Block, normalization: Normalization) -> Block:
         """Normalise `block`, clip outliers and divide by the deviations; centring would make it dense."""
         block = normalize_block(block, normalization, self.feature_indices)
-        _scale_values(block, (1 / self.deviations).astype(np.float32), self.compute_bounds().astype(np.float32))
+        _scale_values(block, np.column_stack([self.compute_bounds(), 1 / self.deviations]).astype(np.float32).ravel())
         return block
 
     def compute_bounds(self) -> Array:
@@ -69,11 +72,14 @@ class Projection:
         return {item.name: getattr(self, item.name) for item in fields(self)}  # Unpickled arrays would not be aligned.
 
 
-@compile_kernel
-def _scale_values(block: Block, factors: Array, bounds: Array) -> None:
+@compile_borrowing
+def _scale_values(block: Block, parameters: Array) -> None:
+    """`parameters` is flat, with each feature's lower bound, upper bound and factor. `min` would also test for NaN."""
     for entry in range(len(block.values)):
-        feature = np.uint32(block.features[entry])
-        block.values[entry] = min(max(block.values[entry], bounds[feature, 0]), bounds[feature, 1]) * factors[feature]
+        index, value = np.uint64(3 * np.uint32(block.features[entry])), block.values[entry]
+        lower, upper, factor = parameters[index], parameters[index + np.uint64(1)], parameters[index + np.uint64(2)]
+        value = lower if lower > value else value
+        block.values[entry] = (upper if upper < value else value) * factor
 
 
 @compile_kernel
@@ -95,23 +101,29 @@ def _add_rows(block: Block, groups: Array, sums: Array) -> None:
             sums[groups[row], np.uint32(block.features[entry])] += block.values[entry]
 
 
-@compile_kernel
+@compile_inlined
+def _load_entry(block: Block, entry: int) -> tuple[np.uint64, np.float32]:
+    """Return the start of the entry's row in a flat matrix, and its value."""
+    return np.uint64(_SUBSPACE_SIZE * np.uint32(block.features[np.uint64(entry)])), block.values[np.uint64(entry)]
+
+
+@compile_borrowing
 def _add_product(block: Block, matrix: Array, product: Array) -> None:
-    """Add `block @ matrix` to `product`. Four entries at a time save loads and stores of `product`."""
-    offsets, features, values = block
-    for row in range(len(offsets) - 1):
-        remainder_start = offsets[row + 1] - (offsets[row + 1] - offsets[row]) % 4
-        for entry in range(offsets[row], remainder_start, 4):
-            value0, value1, value2, value3 = values[entry], values[entry + 1], values[entry + 2], values[entry + 3]
-            row0, row1 = np.uint32(features[entry]), np.uint32(features[entry + 1])
-            row2, row3 = np.uint32(features[entry + 2]), np.uint32(features[entry + 3])
-            for column in range(_SUBSPACE_SIZE):
-                product[row, column] += (value0 * matrix[row0, column] + value1 * matrix[row1, column]) + (
-                    value2 * matrix[row2, column] + value3 * matrix[row3, column]
+    """Add `block @ matrix` to `product`; both are flat. Four entries at a time save loads and stores of `product`."""
+    for row in range(len(block.offsets) - 1):
+        start, stop, target = block.offsets[row], block.offsets[row + 1], np.uint64(row * _SUBSPACE_SIZE)
+        remainder_start = stop - (stop - start) % 4
+        for entry in range(start, remainder_start, 4):
+            (i, a), (j, b) = _load_entry(block, entry), _load_entry(block, entry + 1)
+            (k, c), (m, d) = _load_entry(block, entry + 2), _load_entry(block, entry + 3)
+            for column in range(np.uint64(_SUBSPACE_SIZE)):
+                product[target + column] += (a * matrix[i + column] + b * matrix[j + column]) + (
+                    c * matrix[k + column] + d * matrix[m + column]
                 )
-        for entry in range(remainder_start, offsets[row + 1]):
-            for column in range(_SUBSPACE_SIZE):
-                product[row, column] += values[entry] * matrix[features[entry], column]
+        for entry in range(remainder_start, stop):
+            i, a = _load_entry(block, entry)
+            for column in range(np.uint64(_SUBSPACE_SIZE)):
+                product[target + column] += a * matrix[i + column]
 
 
 @compile_kernel
@@ -128,7 +140,7 @@ def _add_transposed_product(block: Block, matrix: Array, product: Array) -> None
 def _project_block(block: Block, loadings: Array, intercepts: Array) -> Array:
     scores = allocate_aligned((block.row_count, _SUBSPACE_SIZE), np.float32)
     scores[:] = -intercepts
-    _add_product(block, loadings, scores)
+    _add_product(block, loadings.ravel(), scores.ravel())
     return scores
 
 
@@ -197,7 +209,7 @@ def _factorize_donor_covariance(blocks: list[Block], donors: Array, means: Array
 
 
 def _find_principal_axes(
-    blocks: list[Block], donors: Array, moments: FeatureMoments, workers: Workers
+    blocks: list[Block], donors: Array, moments: FeatureMoments, rough_blocks: list[Block], workers: Workers
 ) -> tuple[Array, Array]:
     """Return the leading variances and loadings of `blocks` within `donors`, by subspace iteration.
 
@@ -210,18 +222,21 @@ def _find_principal_axes(
     def multiply_block(loadings: Array, intercepts: Array, block: Block) -> Array:
         scores, product = _project_block(block, loadings, intercepts), _pad_columns(loadings[:, :0])
         _add_transposed_product(block, scores, product)
-        return product - np.outer(means, sum_rows(scores.T))
+        correction = np.outer(means, sum_rows(scores.T))
+        return np.subtract(product, correction, out=correction)
 
-    def multiply_covariance(basis: Array) -> Array:
+    def multiply_covariance(basis: Array, blocks: list[Block]) -> Array:
         basis = weights * basis
         multiply = partial(multiply_block, _pad_columns(basis), _pad_columns(multiply_matrices(means[None], basis)[0]))
-        total = sum(workers.map_items(multiply, blocks), np.zeros(1))[:, : basis.shape[1]] / len(donors)
+        total = reduce(iadd, workers.map_items(multiply, blocks))[:, : basis.shape[1]]
+        total /= sum(block.row_count for block in blocks)
         return weights * (total - multiply_matrices(donor_factor.T, multiply_matrices(donor_factor, basis)))
 
     def iterate_subspace(basis: Array, iteration_count: int) -> tuple[Array, Array]:
-        for _ in range(iteration_count):
-            basis = _orthonormalize_columns(multiply_covariance(basis))
-        covariance = multiply_matrices(basis.T, multiply_covariance(basis))
+        for index in range(iteration_count):
+            basis = multiply_covariance(basis, rough_blocks if index < _ROUGH_ITERATION_COUNT else blocks)
+            basis = _orthonormalize_columns(basis)
+        covariance = multiply_matrices(basis.T, multiply_covariance(basis, blocks))
         variances, rotation = decompose_symmetric((covariance + covariance.T) / 2)
         return variances, multiply_matrices(basis, rotation)
 
@@ -239,9 +254,18 @@ def _find_principal_axes(
 
 
 def fit_projection(
-    sample: list[Block], donors: Array, normalization: Normalization, is_scaled: bool, workers: Workers
+    sample: list[Block],
+    donors: Array,
+    normalization: Normalization,
+    is_scaled: bool,
+    workers: Workers,
+    *,
+    is_exact: bool = False,
 ) -> Projection:
-    """Select the variable features of `sample`, and fit their principal components within the `donors` of its rows."""
+    """Select the variable features of `sample`, and fit their principal components within the `donors` of its rows.
+
+    With `is_exact`, every iteration reads all of `sample`, as in releases up to 0.4.0.
+    """
     caps, moments = _fit_caps(sample, normalization, workers)
     selected = _select_features(moments, is_scaled)
     if len(selected) < 2:
@@ -251,7 +275,9 @@ def fit_projection(
     )
     blocks = list(workers.map_items(partial(standardization.scale_block, normalization=normalization), sample))
     moments = compute_moments(blocks, len(selected))
-    variances, axes = _find_principal_axes(blocks, donors, moments, workers)
+    variances, axes = _find_principal_axes(
+        blocks, donors, moments, blocks if is_exact else blocks[:_ROUGH_BLOCK_COUNT], workers
+    )
     loadings = axes[:, : min(_COMPONENT_COUNT, np.count_nonzero(variances > 1e-5 * variances[0]))]
     scale = float(np.float32(4 * _MAX_Z_SCORE * np.sqrt(variances[0]) / _MAX_INTEGER))
     return Projection(standardization, loadings, multiply_matrices(moments.means[None], loadings)[0], scale)

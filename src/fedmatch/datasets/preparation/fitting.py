@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
+from fedmatch.datasets.floors import Floors, compute_donor_limit
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.assignment import Targets
 from fedmatch.datasets.preparation.donors import count_donors
@@ -23,8 +24,9 @@ from fedmatch.datasets.preparation.metacells import (
     Metacells,
     build_graph,
     build_metacells,
+    complete_metacells,
     group_all_cells,
-    regroup_metacells,
+    refine_shared_cells,
     remove_strays,
 )
 from fedmatch.datasets.preparation.mixing import find_regions
@@ -69,6 +71,17 @@ class _Grouping(NamedTuple):
     points: Array
 
 
+def _has_local_population(sample: Sample, shared: Partition, floors: Floors) -> bool:
+    """Return whether more model cells are local than one donor may have in the smallest shared meta-cell.
+
+    The scales and the axes show in the shared values, so they must then be fitted again. That many cells of one donor
+    may enter them and a shared mean in any dataset, however unusual those cells are.
+    """
+    local_hashes = np.delete(sample.hashes, shared.order)
+    limit = compute_donor_limit(floors.min_cell_count, floors.min_donor_count)
+    return bool(np.count_nonzero(np.isin(local_hashes, sample.model_hashes)) > limit)
+
+
 def _group_cells(sample: Sample, options: PrepareOptions, rules: Rules, workers: Workers) -> _Grouping:
     floors, max_count, donors = options.floors, options.metacell_count, sample.donors
     plan = create_empty_plan(len(donors))
@@ -96,13 +109,14 @@ def _group_cells(sample: Sample, options: PrepareOptions, rules: Rules, workers:
             raise InputError(f"{error}; {plan.outcome.describe_local_lineages(options.mixes_lineages)}") from error
         raise
     if metacells.partition.offsets[metacells.shared_count] < len(donors) or plan.outcome.mixed:
-        # The scales, the axes and the grouping show in the shared values, so a local population must not shape them.
-        del components
         shared = remove_strays(points, metacells, donors, floors, rules.has_strict_floors(options))
-        embedding, components, shared_points = embed_sample(
-            sample, np.sort(shared.order), plan.cell_groups, options, rules, workers
-        )
-        metacells = regroup_metacells(shared, shared_points, points, donors, is_mixed, max_count, floors, workers)
+        if rules < Rules.CURRENT or plan.outcome.mixed or _has_local_population(sample, shared, floors):
+            del components
+            embedding, components, shared_points = embed_sample(
+                sample, np.sort(shared.order), plan.cell_groups, options, rules, workers
+            )
+            refine_shared_cells(shared_points, shared, donors, is_mixed, floors, workers)
+        metacells = complete_metacells(shared, points, max_count, floors, workers)
     neighbors = build_graph(metacells, shared_points, points, rules, workers)
     return _Grouping(metacells, neighbors, plan, embedding, components, shared_points)
 

@@ -37,7 +37,7 @@ def _group_cells(points: Array, count: int, min_size: int, workers: Workers, sta
     return partition
 
 
-def _refine_shared_cells(
+def refine_shared_cells(
     points: Array, shared: Partition, donors: Array, is_mixed: Array, floors: Floors, workers: Workers
 ) -> None:
     """The meta-cells of the cells with `is_mixed` come last. A swap would make their shares of donors unequal."""
@@ -60,9 +60,7 @@ def _remove_nearest_metacell(points: Array, partition: Partition, row: int) -> P
     return _select_metacells(partition, np.arange(len(distances)) != distances.argmin())
 
 
-def _complete_metacells(
-    shared: Partition, points: Array, max_count: int, floors: Floors, workers: Workers
-) -> Metacells:
+def complete_metacells(shared: Partition, points: Array, max_count: int, floors: Floors, workers: Workers) -> Metacells:
     """Group the rows that `shared` omits by their `points`."""
     shared_count, local_rows = len(shared.offsets) - 1, _find_omitted_rows(shared, len(points))
     if shared_count < MIN_METACELL_COUNT:
@@ -99,7 +97,7 @@ def group_all_cells(points: Array, max_count: int, floors: Floors, workers: Work
     """Group the rows of `points` into up to `max_count` shared meta-cells, without a donor floor."""
     count = min(max_count, len(points) // floors.min_cell_count)
     shared = _group_cells(points, count, floors.min_cell_count, workers, _STAGE)
-    return _complete_metacells(shared, points, max_count, floors, workers)
+    return complete_metacells(shared, points, max_count, floors, workers)
 
 
 def build_metacells(
@@ -107,25 +105,10 @@ def build_metacells(
 ) -> Metacells:
     """Group the rows of `points` into up to `max_count` shared meta-cells within `floors`, followed by local ones."""
     shared = mix_donors(points, donors, regions, max_count, floors)
-    _refine_shared_cells(points, shared, donors, is_mixed, floors, workers)
+    refine_shared_cells(points, shared, donors, is_mixed, floors, workers)
     if 0 < len(points) - len(shared.order) < floors.min_cell_count:
         shared = _remove_nearest_metacell(points, shared, _find_omitted_rows(shared, len(points))[0])
-    return _complete_metacells(shared, points, max_count, floors, workers)
-
-
-def regroup_metacells(
-    shared: Partition,
-    points: Array,
-    local_points: Array,
-    donors: Array,
-    is_mixed: Array,
-    max_count: int,
-    floors: Floors,
-    workers: Workers,
-) -> Metacells:
-    """Refine `shared` on `points`, which were fitted without the local cells. Those keep their `local_points`."""
-    _refine_shared_cells(points, shared, donors, is_mixed, floors, workers)
-    return _complete_metacells(shared, local_points, max_count, floors, workers)
+    return complete_metacells(shared, points, max_count, floors, workers)
 
 
 def remove_strays(points: Array, metacells: Metacells, donors: Array, floors: Floors, is_strict: bool) -> Partition:

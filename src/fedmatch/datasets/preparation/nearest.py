@@ -10,7 +10,9 @@ from fedmatch.numerics.blas import limit_blas_threads
 from fedmatch.numerics.kernels import compile_borrowing
 
 _MAX_KEY_NORM, _MAX_POINT_NORM = 1400, 2800
-"""They keep every partial sum of a score below 2**24, so float32 BLAS is exact."""
+"""They keep every partial sum of a score below 2**23, so float32 BLAS is exact."""
+_COLUMN_BIT_COUNT, _DROPPED_BIT_COUNT, _LOWEST, _LANE_COUNT = 12, 4, 1 - 2**31, 64
+"""A score and the index of its key share an int32."""
 _SCORES_PER_PRODUCT = 2**16
 """They fit into the L2 cache."""
 
@@ -30,20 +32,26 @@ def _quantize_rows(points: Array, scale: float, vectors: Array) -> None:
 
 @compile_borrowing
 def _select_highest(scores: Array, packed: Array, columns: Array) -> None:
-    """Write the `columns` of each row's highest `scores`. Packed with their columns, they reduce in SIMD registers."""
+    """Write the `columns` of each row's highest `scores`. Packed with their columns, they reduce in SIMD registers.
+
+    The length of `packed` is a multiple of `_LANE_COUNT`, and its elements after those of a row are `_LOWEST`.
+    """
     for row in range(len(scores)):
         for column in range(scores.shape[1]):
-            packed[column] = np.int64(np.int32(scores[row, column])) << 32 | column
-        limit = 2**62
+            packed[column] = np.int32(scores[row, column]) >> _DROPPED_BIT_COUNT << _COLUMN_BIT_COUNT | column
+        limit = np.int32(-_LOWEST)
         for rank in range(columns.shape[1]):
-            highest = -(2**62)
-            for column in range(scores.shape[1]):
-                highest = max(highest, packed[column] if packed[column] < limit else -(2**62))
-            columns[row, rank], limit = highest & 0xFFFFFFFF, highest
+            highest = np.int32(_LOWEST)
+            for column in range(len(packed)):
+                highest = max(highest, packed[column] if packed[column] < limit else np.int32(_LOWEST))
+            columns[row, rank], limit = highest & (1 << _COLUMN_BIT_COUNT) - 1, highest
 
 
 def _find_nearest(vectors: Array, key_columns: Array, count: int) -> Array:
-    nearest, packed = np.empty((len(vectors), count), np.int32), np.empty(key_columns.shape[1], np.int64)
+    if count > 1 and key_columns.shape[1] > 1 << _COLUMN_BIT_COUNT:
+        raise ValueError(f"cannot rank {key_columns.shape[1]} keys; the limit is {1 << _COLUMN_BIT_COUNT}")
+    nearest = np.empty((len(vectors), count), np.int32)
+    packed = np.full(key_columns.shape[1] + -key_columns.shape[1] % _LANE_COUNT, _LOWEST, np.int32)
     for rows in split_range(len(vectors), _SCORES_PER_PRODUCT // len(packed) + 1):
         if count == 1:
             nearest[rows, 0] = (vectors[rows] @ key_columns).argmax(axis=1)

@@ -114,7 +114,7 @@ def _scale_entries(block: Block, normalization: Normalization, columns: Array, o
         if not normalization.is_identity:
             size_factor = 0.0
             for entry in range(len(values)):
-                value = max(values[entry], np.float32(0))
+                value = values[entry] if values[entry] > 0 else np.float32(0)
                 weight = normalization.size_weights[np.uint32(features[entry])]
                 size_factor += weight * (np.sqrt(value) if normalization.is_protein else value)
         size_factor = max(size_factor, _MIN_SIZE_FACTOR)

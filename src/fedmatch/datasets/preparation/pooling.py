@@ -42,6 +42,7 @@ _MIN_GROUP_COUNT = 8
 _MIN_RETAINED_SHARE = 1 / 3
 """Of a feature's signal. See journal/gene-quality.md."""
 _MAX_TOTALS_BYTES = 2**30
+_ENTRIES_PER_SORT, _METACELLS_PER_TASK = 2**23, 2**12
 
 
 class Membership(NamedTuple):
@@ -162,17 +163,32 @@ class Pooler:
 
 @compile_kernel
 def _add_block(
-    block: Block, metacells: Array, groups: Array, backgrounds: Array, limits: Array, totals: Totals
+    block: Block, metacells: Array, groups: Array, backgrounds: Array, limits: Array, totals: Totals, rows: Array
 ) -> None:
-    for row in range(len(metacells)):
+    for row in rows:
         metacell, group = metacells[row], groups[row]
-        if metacell < 0:
-            continue
         for entry in range(block.offsets[row], block.offsets[row + 1]):
             feature, value = int(np.uint32(block.features[entry])), block.values[entry]
             add_value(totals, metacell, feature, group, value, backgrounds[feature])
             if len(limits):
                 totals.sums[metacell, feature, 2] += min(max(value, limits[feature, 0]), limits[feature, 1])
+
+
+def _merge_blocks(blocks: Iterator[tuple[slice, Block]]) -> Iterator[tuple[slice, Block]]:
+    parts, start, entry_count = [], 0, 0
+    for rows, block in blocks:
+        parts.append(block)
+        if (entry_count := entry_count + len(block.values)) >= _ENTRIES_PER_SORT:
+            yield slice(start, rows.stop), concatenate_blocks(parts)
+            parts, start, entry_count = [], rows.stop, 0
+    if parts:
+        yield slice(start, rows.stop), concatenate_blocks(parts)
+
+
+def _sort_rows(metacells: Array, metacell_count: int) -> list[Array]:
+    """Return the rows of disjoint ranges of meta-cells, ordered so that their totals are read from memory once."""
+    rows = np.argsort((metacells + 1).astype(np.min_scalar_type(metacell_count)), kind="stable")
+    return np.split(rows, np.searchsorted(metacells[rows], range(0, metacell_count, _METACELLS_PER_TASK)))[1:]
 
 
 def average_features(
@@ -194,8 +210,11 @@ def average_features(
 
     def sum_batch(batch: slice) -> Totals:
         totals = create_totals(metacell_count, batch.stop - batch.start, sum_count, pooler.group_count)
-        for rows, block in read_blocks(feature_indices[batch]):
-            _add_block(block, metacells[rows], groups[rows], backgrounds[batch], bounds[batch], totals)
+        for rows, block in _merge_blocks(read_blocks(feature_indices[batch])):
+            add_rows = partial(
+                _add_block, block, metacells[rows], groups[rows], backgrounds[batch], bounds[batch], totals
+            )
+            workers.run_items(add_rows, _sort_rows(metacells[rows], metacell_count))
         return totals
 
     def average_feature(totals: Totals, first_index: int, index: int) -> PoolMeans:

@@ -233,11 +233,12 @@ class _Preparation(NamedTuple):
     def write_dataset(self, rules: Rules) -> tuple[Description, bytes]:
         """Write every array of the dataset; return its description and its secret."""
         create_directory(directory := self.checkpoint_directory / rules.name)
-        checksums = self._write_names() | self._write_coordinates()
         (fit, columns), order = self._sort_cells(rules, Checkpoints(directory))
         offsets = np.delete(compute_offsets(order.sizes), -2)  # The last meta-cell takes the empty cells.
-        writers = [partial(self._write_column, order, *item) for item in columns.items()]
+        writers: list[Callable[[], dict[str, str]]] = [self._write_names, self._write_coordinates]
+        writers += (partial(self._write_column, order, *item) for item in columns.items())
         writers.append(partial(self._write_arrays, fit.arrays | {"metacell_offsets": offsets}))
+        checksums: dict[str, str] = {}
         for written in self.workers.map_items(lambda write: write(), writers, "Writing"):
             checksums |= written
         description = replace(
