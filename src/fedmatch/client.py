@@ -44,6 +44,7 @@ from fedmatch.protocol.spec import (
     Spec,
 )
 from fedmatch.replication.client import IncompleteListError, QuorumClient
+from fedmatch.replication.list_gaps import ListedRuns
 from fedmatch.replication.replies import merge_statuses
 from fedmatch.replication.search import RunQuery, collect_datasets, search_runs
 from fedmatch.transport.servers import encode_request
@@ -370,17 +371,24 @@ class Client:
         state: api.RunState | None = None,
         since: datetime | None = None,
         until: datetime | None = None,
-    ) -> list[api.RunStatus]:
+    ) -> ListedRuns:
         """Return the `count` newest runs that the sites' policies let this researcher see, newest first.
 
         `include_unfinished` adds the older runs that have not ended. The other options select runs before `count`
         applies: `name` may have the wildcards `*` and `?`, and the submit must be at or after `since` and before
         `until`. They search the newest 10,000 runs, and warn if an older one might have been listed.
+
+        While the servers have not heard from some sites, the list can lack the runs with them. It then warns, and
+        names them in its `unknown_sites`.
         """
         query = RunQuery(name, researcher, site, state, since, until)
         if query == RunQuery():
-            return self._servers.list_runs(count, bool(include_unfinished))
-        return search_runs(lambda size: self._servers.list_runs(size, bool(include_unfinished)), query, count)
+            statuses = self._servers.list_runs(count, bool(include_unfinished))
+        else:
+            statuses = search_runs(lambda size: self._servers.list_runs(size, bool(include_unfinished)), query, count)
+        if statuses.gap:
+            warnings.warn(statuses.gap.message, stacklevel=2)
+        return statuses
 
     def list_datasets(self) -> dict[str, DatasetInfo]:
         """Return by "SITE/DATASET" the datasets that this researcher may use, also those of absent sites."""
@@ -405,15 +413,20 @@ class Client:
         from fedmatch.pki.signatures import read_identity
 
         statuses, researcher = self.list_runs(api.MAX_LIST_COUNT, name=name), read_identity(self._directory).name
-        return [status.run_id for status in [s for s in statuses if s.researcher == researcher] or statuses]
+        if not (own_statuses := [status for status in statuses if status.researcher == researcher]):
+            statuses.check_complete()
+        return [status.run_id for status in own_statuses or statuses]
 
     def _find_run_ids(self, prefix: str) -> list[str]:
         try:
-            return [status.run_id for status in self._servers.list_runs(api.MAX_LIST_COUNT, True, prefix)]
+            statuses = self._servers.list_runs(api.MAX_LIST_COUNT, True, prefix)
         except IncompleteListError as error:
             if run_ids := [status.run_id for status in error.statuses if status.run_id.startswith(prefix)]:
                 return run_ids
             raise
+        if not any(status.run_id.startswith(prefix) for status in statuses):
+            statuses.check_complete()
+        return [status.run_id for status in statuses]
 
     @cached_property
     def _atlases(self) -> "AtlasClient":

@@ -6,6 +6,7 @@ import pytest
 
 from fedmatch.errors import InputError
 from fedmatch.protocol.api import MAX_LIST_COUNT
+from fedmatch.replication.list_gaps import ListedRuns
 from fedmatch.replication.search import RunQuery, search_runs
 from tests.report.samples import create_status
 
@@ -40,13 +41,13 @@ def get_time(index):
 )
 def test_filters_apply_before_the_count_and_read_no_older_runs_than_needed(query, expected_seeds, max_size):
     sizes = []
-    statuses = search_runs(lambda size: sizes.append(size) or STATUSES[:size], query, 2)
+    statuses = search_runs(lambda size: sizes.append(size) or ListedRuns(STATUSES[:size]), query, 2)
     assert ([status.seed for status in statuses], sizes[-1]) == (expected_seeds, max_size)
 
 
 def test_search_that_ends_at_the_limit_warns():
     with pytest.warns(UserWarning, match="only the newest 10,000 runs were searched"):
-        assert len(search_runs(lambda size: STATUSES[:size], RunQuery(researcher="ada"), 3)) == 2
+        assert len(search_runs(lambda size: ListedRuns(STATUSES[:size]), RunQuery(researcher="ada"), 3)) == 2
 
 
 def test_unknown_state_is_refused():

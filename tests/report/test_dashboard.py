@@ -20,6 +20,7 @@ from fedmatch.links.resolve import resolve_links
 from fedmatch.protocol.api import Overview, ShardInfo, SiteInfo
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.replication.client import IncompleteListError
+from fedmatch.replication.list_gaps import ListedRuns
 from fedmatch.report import dashboard
 from fedmatch.report.monitor import Server, merge_overviews
 from fedmatch.transport.config import NodeConfig
@@ -42,7 +43,7 @@ class FakeClient:
 
     def list_runs(self, count, include_unfinished):
         older_runs = [run for run in self.runs[count:] if include_unfinished and not run.is_terminal]
-        return self._create_reply(self.runs[:count] + older_runs)
+        return self._create_reply(ListedRuns(self.runs[:count] + older_runs))
 
     def get_overviews(self):
         return self._create_reply(self.overviews)

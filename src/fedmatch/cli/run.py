@@ -253,7 +253,8 @@ def list_runs(
                 count, name=name, researcher=researcher, site=site, state=state, since=since, until=until
             )
     except IncompleteListError as error:
-        _print_runs(() if as_json else error.statuses)
+        if error.statuses:
+            (print_json if as_json else _print_runs)(error.statuses)
         raise
     (print_json if as_json else _print_runs)(statuses)
 

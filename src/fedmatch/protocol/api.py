@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedmatch.protocol.messages import Catalog, Cursor, DatasetInfo, Level, Membership, Message, Page
-from fedmatch.protocol.records import Name, RunId, RunRecord, Signed, TerminalState
+from fedmatch.protocol.records import Name, RunId, RunRecord, Signed, TerminalState, describe_removal
 from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.protocol.text import escape_text
 
@@ -154,6 +154,11 @@ class RunStatus(msgspec.Struct, frozen=True):
     @property
     def is_terminal(self) -> bool:
         return self.state not in ("queued", "running", "paused")
+
+    @property
+    def is_removed(self) -> bool:
+        """Whether its researcher has removed the run."""
+        return describe_removal(self.researcher) in (self.notice or "")
 
 
 class StatusReply(RunStatus, frozen=True):

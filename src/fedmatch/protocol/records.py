@@ -196,7 +196,7 @@ class RunRecord(SignedRun, frozen=True):
     @property
     def status_notice(self) -> str | None:
         """`notice_text`, followed by the researcher's removal."""
-        removal = f"researcher {self.request.researcher} has removed the run" if self.tombstone else None
+        removal = describe_removal(self.request.researcher) if self.tombstone else None
         return "; ".join(filter(None, (self.notice_text, removal))) or None
 
     @property
@@ -265,6 +265,10 @@ class RunRecord(SignedRun, frozen=True):
 
 
 _get_fields_besides_commits = attrgetter(*(name for name in RunRecord.__struct_fields__ if name != "commits"))
+
+
+def describe_removal(researcher: str) -> str:
+    return f"researcher {researcher} has removed the run"
 
 
 def compute_run_id(request_body: bytes) -> str:

@@ -13,10 +13,10 @@ from fedmatch.protocol import api
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.placement import COPY_COUNT, Group
 from fedmatch.protocol.records import RunRecord, Signed, merge_records
+from fedmatch.replication.list_gaps import ListedRuns, ListGap, find_list_gap
 from fedmatch.replication.progress import get_record_progress, get_status_progress
 from fedmatch.replication.quorum import describe_missing_pulls, is_write_quorum
 from fedmatch.replication.replies import (
-    describe_list_gap,
     get_sites,
     has_newest_runs,
     is_status_current,
@@ -308,32 +308,41 @@ class QuorumClient(ServerPool):
         return {server: reply.status for server, reply in replies.items()}
 
     @_repeat_for_new_servers
-    def list_runs(self, count: int, include_unfinished: bool, key: str | None = None) -> list[api.RunStatus]:
+    def list_runs(self, count: int, include_unfinished: bool, key: str | None = None) -> ListedRuns:
         """Return the newest runs of all servers, or those of the servers of the run id prefix `key`."""
         requested_count = count
         while True:
-            run_lists = self._read_run_lists(requested_count, include_unfinished, key)
-            statuses = merge_run_lists(run_lists, self.members.placement, count, include_unfinished)
+            run_lists, gap = self._read_run_lists(requested_count, include_unfinished, key)
+            unknown_sites = (gap and gap.sites) or frozenset()
+            statuses = merge_run_lists(run_lists, self.members.placement, count, include_unfinished, unknown_sites)
             if requested_count >= api.MAX_LIST_COUNT or has_newest_runs(statuses, count, run_lists, requested_count):
                 break
             requested_count = min(2 * requested_count, api.MAX_LIST_COUNT)
         run_ids = list_unreplicated_run_ids(statuses, run_lists, self.members.placement)
+        run_ids |= {status.run_id for status in statuses if not unknown_sites.isdisjoint(get_sites(status))}
         try:
-            return [self._read_status(status.run_id) if status.run_id in run_ids else status for status in statuses]
+            current = [self._read_status(status.run_id) if status.run_id in run_ids else status for status in statuses]
         except (UnavailableError, PolicyError) as error:
-            raise IncompleteListError(f"the list of runs may be outdated: {error}", statuses) from error
+            causes = gap and gap.message, f"the list of runs may be outdated: {error}"
+            raise IncompleteListError("; ".join(filter(None, causes)), statuses) from error
+        return ListedRuns((status for status in current if not status.is_removed), gap)
 
     def _read_status(self, run_id: str) -> api.RunStatus:
         return merge_statuses(self.read_statuses(api.GetStatus(run_id), run_id))
 
-    def _read_run_lists(self, count: int, include_unfinished: bool, key: str | None) -> dict[str, api.RunList]:
+    def _read_run_lists(
+        self, count: int, include_unfinished: bool, key: str | None
+    ) -> tuple[dict[str, api.RunList], ListGap | None]:
+        """Return the servers' replies, and their gap if it concerns only some sites."""
         placement = self.members.placement
         group_pairs = [placement.get_groups(key)] if key else placement.distinct_groups
         groups = {frozenset.union(*pair) & placement.live_servers for pair in group_pairs}
         names = frozenset.union(*groups)
         run_lists, errors = dict[str, api.RunList](), list[FedmatchError]()
 
-        def query_servers(servers: Collection[str], *, needs_sites: bool, omits_overdue: bool = False) -> str | None:
+        def query_servers(
+            servers: Collection[str], *, needs_sites: bool, omits_overdue: bool = False
+        ) -> ListGap | None:
             request = api.ListRuns(count, include_unfinished, needs_sites=needs_sites, run_id_prefix=key or "")
             for server, run_list in self.post_in_turn(
                 [(server, request) for server in sorted(servers)],
@@ -346,10 +355,10 @@ class QuorumClient(ServerPool):
                 run_lists[server] = run_list
             for other_servers in {reply.servers for reply in run_lists.values()} - {frozenset(), placement.servers}:
                 if not self.members.membership.version:
-                    return api.describe_other_servers(other_servers)
+                    return ListGap(api.describe_other_servers(other_servers))
             # A server that has not learned of the change yet lists and catches up by the earlier placement.
             current = {name: r for name, r in run_lists.items() if r.servers in (frozenset(), placement.servers)}
-            return describe_list_gap(current, groups)
+            return find_list_gap(current, groups)
 
         avoided_servers = frozenset(filter(self.is_avoided, names))
         gap = query_servers(names - avoided_servers, needs_sites=bool(avoided_servers), omits_overdue=True)
@@ -357,9 +366,9 @@ class QuorumClient(ServerPool):
             gap = query_servers(list(run_lists), needs_sites=True)
         if gap and (missing_servers := names - run_lists.keys()):
             gap = query_servers(missing_servers, needs_sites=True)
-        if not gap:
-            return dict(sorted(run_lists.items()))
-        error = combine_errors([UnavailableError(f"the list of runs may be incomplete: {gap}"), *errors])
+        if not gap or gap.sites:
+            return dict(sorted(run_lists.items())), gap
+        error = combine_errors([UnavailableError(gap.message), *errors])
         if not isinstance(error, UnavailableError):
             raise error
         raise IncompleteListError(str(error), merge_run_lists(run_lists, placement, count, include_unfinished))

@@ -1,7 +1,7 @@
 """Merges the replies of several servers into the answer that a client returns."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Set
 
 from msgspec.structs import replace
 
@@ -9,7 +9,7 @@ from fedmatch.protocol.api import CatalogView, RunList, RunStatus, StatusReply
 from fedmatch.protocol.messages import Level
 from fedmatch.protocol.placement import Group, Placement
 from fedmatch.replication.progress import Progress, get_status_progress
-from fedmatch.replication.quorum import intersects_majorities, is_report_quorum, is_status_quorum
+from fedmatch.replication.quorum import is_report_quorum, is_status_quorum
 
 
 def merge_statuses(statuses: Mapping[str, RunStatus]) -> RunStatus:
@@ -101,12 +101,29 @@ def _merge_sort_times(run_lists: Mapping[str, RunList]) -> dict[str, float]:
     return dict(sorted((status.run_id, reply.get_sort_time(status)) for reply in replies for status in reply.statuses))
 
 
+def _list_other_run_ids(run_lists: Mapping[str, RunList], sites: Set[str]) -> set[str]:
+    """Return the runs of other researchers with any of `sites`."""
+    return {
+        status.run_id
+        for run_list in run_lists.values()
+        for status in run_list.statuses
+        if status.run_id in run_list.dataset_keys and not sites.isdisjoint(get_sites(status))
+    }
+
+
 def merge_run_lists(
-    run_lists: Mapping[str, RunList], placement: Placement, count: int, include_unfinished: bool
+    run_lists: Mapping[str, RunList],
+    placement: Placement,
+    count: int,
+    include_unfinished: bool,
+    unknown_sites: Set[str] = frozenset(),
 ) -> list[RunStatus]:
-    """Return the `count` newest runs of the servers' `run_lists`, newest first."""
+    """Return the `count` newest runs of the servers' `run_lists`, newest first.
+
+    Of the runs with `unknown_sites`, whose policies may have changed, only the researcher's own are included.
+    """
     removed_run_ids = {run_id for run_list in run_lists.values() for run_id in run_list.removed_run_ids}
-    excluded_run_ids = removed_run_ids | _list_hidden_run_ids(run_lists)
+    excluded_run_ids = removed_run_ids | _list_hidden_run_ids(run_lists) | _list_other_run_ids(run_lists, unknown_sites)
     copies = defaultdict[str, dict[str, RunStatus]](dict)
     for server, run_list in run_lists.items():
         for status in run_list.statuses:
@@ -150,60 +167,3 @@ def list_unreplicated_run_ids(
         for status in merged
         if not _is_replicated(status, copies[status.run_id], placement.get_holders(status.run_id))
     }
-
-
-def describe_list_gap(run_lists: Mapping[str, RunList], groups: Iterable[Group]) -> str | None:
-    """Return why `run_lists` may omit a confirmed run, or None if they are a status quorum in each of `groups`."""
-    sites = frozenset[str]().union(*(reply.known_sites for reply in run_lists.values()))
-    return next(filter(None, (_describe_group_gap(run_lists, sites, group) for group in groups)), None)
-
-
-def _describe_catalog_gap(replies: Iterable[RunList], sites: frozenset[str]) -> str | None:
-    """A server lists another researcher's run only if it has received the catalogs of both its `sites`."""
-    pulled_sets = [reply.caught_up_sites | reply.current_sites for reply in replies]
-    for site in () if any(sites <= pulled for pulled in pulled_sets) else sorted(sites):
-        if partners := sites.difference([site], *(pulled for pulled in pulled_sets if site in pulled)):
-            return f"no server has heard from both site {site} and site {min(partners)} since its start"
-    return None
-
-
-def _describe_group_gap(run_lists: Mapping[str, RunList], sites: frozenset[str], servers: Group) -> str | None:
-    """Apply `is_status_quorum` to every pair of `sites`."""
-    group_lists = {server: run_lists[server] for server in servers if server in run_lists}
-    replies = group_lists.values()
-    absent_servers = ", ".join(sorted(servers - run_lists.keys()))
-    if not replies:
-        return f"none of {absent_servers} has answered"
-    if not sites:
-        return "no site has reported its runs since the servers started"
-    unlisted_sites = {site for reply in replies for site in reply.unlisted_sites}
-    if unlisted_sites := unlisted_sites.difference(*(reply.catalogs for reply in replies)):
-        return (
-            f"the servers have lost the policy of the retired site {min(unlisted_sites)}, and omit the runs of other "
-            "researchers with it; restore a server's backup, start the site once, or have those runs removed"
-        )
-    pulled_sets = (reply.caught_up_sites for reply in replies)
-    pulled_sites = frozenset() if absent_servers else sites.intersection(*pulled_sets)
-    if pulled_sites == sites:
-        return None
-    current_sites = frozenset[str]().union(*(reply.current_sites for reply in replies))
-
-    def is_covered(site: str, absent_site: str) -> bool:
-        if (pair := {site, absent_site}) <= pulled_sites:
-            return True
-        covering = {name for name, reply in group_lists.items() if absent_site in reply.covered_partners.get(site, ())}
-        transitive = covering | {name for name, reply in group_lists.items() if pair <= reply.transitive_sites}
-        has_retired_site = any(pair & reply.retired_sites for reply in replies)
-        return bool(covering or has_retired_site) and intersects_majorities(transitive, servers)
-
-    # Only a site at level 1 has passed on the names of the sites that an absent server knows.
-    if current_sites and all(is_covered(site, absent) for absent in sites - current_sites for site in sites - {absent}):
-        return _describe_catalog_gap(replies, current_sites)
-    names = sites - current_sites - pulled_sites or sites - (current_sites & pulled_sites)
-    reason = f"these sites have not reported their runs: {', '.join(sorted(names))}"
-    if absent_servers:
-        return f"{reason}; start {absent_servers}, or remove it with `fedmatch cluster change-servers`"
-    return (
-        f"{reason}; only runs with {' or '.join(sorted(sites - pulled_sites))} can be missing or outdated, until each "
-        "has connected. Only for a site that has left for good, set retired_sites in each server's node.toml"
-    )

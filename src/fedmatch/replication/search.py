@@ -1,7 +1,7 @@
 """Selects among the runs and the datasets that the servers list."""
 
 import warnings
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from datetime import datetime
 from fnmatch import fnmatchcase
 from typing import NamedTuple, get_args
@@ -10,6 +10,7 @@ from fedmatch.errors import InputError
 from fedmatch.protocol.api import MAX_LIST_COUNT, Overview, RunState, RunStatus
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.replication.client import IncompleteListError, select_newest_site
+from fedmatch.replication.list_gaps import ListedRuns
 
 _GROWTH_FACTOR = 10
 
@@ -40,7 +41,7 @@ class RunQuery(NamedTuple):
         ]
 
 
-def search_runs(list_runs: Callable[[int], Sequence[RunStatus]], query: RunQuery, count: int) -> list[RunStatus]:
+def search_runs(list_runs: Callable[[int], ListedRuns], query: RunQuery, count: int) -> ListedRuns:
     """Return the `count` newest runs that `query` selects. `list_runs(size)` returns the `size` newest of all."""
     if query.state not in (None, *(states := get_args(RunState))):
         raise InputError(f"state must be one of {', '.join(states)}, got {query.state!r}")
@@ -50,11 +51,13 @@ def search_runs(list_runs: Callable[[int], Sequence[RunStatus]], query: RunQuery
             selected = query.select_runs(statuses := list_runs(size))
         except IncompleteListError as error:
             raise IncompleteListError(str(error), query.select_runs(error.statuses)[:count]) from error
+        if statuses.gap and query.site in statuses.unknown_sites:
+            raise IncompleteListError(statuses.gap.message, selected[:count])
         if len(selected) >= count or len(statuses) < size or query.is_too_old(statuses[size - 1]):
-            return selected[:count]
+            return ListedRuns(selected[:count], statuses.gap)
         if size >= MAX_LIST_COUNT:
             warnings.warn(f"only the newest {size:,} runs were searched", stacklevel=3)
-            return selected
+            return ListedRuns(selected, statuses.gap)
         size = min(size * _GROWTH_FACTOR, MAX_LIST_COUNT)
 
 

@@ -10,7 +10,7 @@ import msgspec
 
 from fedmatch.client import Client
 from fedmatch.errors import FedmatchError
-from fedmatch.protocol.api import Overview
+from fedmatch.protocol.api import Overview, RunStatus
 from fedmatch.protocol.spec import Side
 from fedmatch.replication.client import IncompleteListError
 
@@ -99,11 +99,12 @@ class Monitor(Generic[_Value]):
 def fetch_runs(client: Client) -> Runs:
     """Return the newest runs, and every older one that has not ended. JavaScript would round a seed as a number."""
     try:
-        statuses, warning = client.list_runs(RUN_COUNT, include_unfinished=True), None
+        statuses: Sequence[RunStatus] = (runs := client.list_runs(RUN_COUNT, include_unfinished=True))
+        warning = runs.gap.message if runs.gap else None
     except IncompleteListError as error:
         if not error.statuses:
             raise  # The page keeps the last known list.
-        statuses, warning = list(error.statuses), str(error)
+        statuses, warning = error.statuses, str(error)
     return Runs([msgspec.structs.asdict(status) | {"seed": str(status.seed)} for status in statuses], warning)
 
 

@@ -131,13 +131,15 @@ class HistoryChecker:
                 require(run.remove_time > due_time, "stale answer: the list has the removed run %s", run_id)
                 self._check_status(listed[run_id], due_time)
             else:
-                is_explained = run.submit_time > due_time or run.is_removal_requested
+                is_named = not statuses.unknown_sites.isdisjoint(RunRecord(run.plan.signed_request, 0.0).request.sites)
+                is_explained = run.submit_time > due_time or run.is_removal_requested or is_named
                 require(is_explained, "stale answer: the list lacks the confirmed run %s", run_id)
 
     def check_final_state(self):
         """Every confirmed run has ended, and its sites and all its servers hold the outcome."""
         consortium = self._consortium
         self.list_runs(client := Client(consortium.directory))
+        client.list_runs().check_complete()
         placement = Placement(read_server_names(consortium.directory))
         for run_id, run in self.runs.items():
             self.get_status(client, run_id)

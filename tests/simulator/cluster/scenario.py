@@ -90,7 +90,7 @@ class Scenario:
         self.consortium.block_routes(routes, -1)
 
 
-def simulate_scenario(schedule, server_count=3):
+def simulate_scenario(schedule, server_count=3, sites=SITES):
     """Await `schedule(scenario)` once all nodes have caught up, and check a final list of runs."""
 
     async def execute_schedule(consortium):
@@ -98,4 +98,4 @@ def simulate_scenario(schedule, server_count=3):
         await schedule(scenario := Scenario(consortium))
         await scenario.send_request(scenario.checker.list_runs)
 
-    simulate_consortium(execute_schedule, 0, server_count)
+    simulate_consortium(execute_schedule, 0, server_count, sites=sites)

@@ -13,7 +13,6 @@ from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import NotFoundError, UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.placement import Placement
-from fedmatch.replication.client import IncompleteListError
 from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.server import sites
 from fedmatch.transport.config import load_node_config, write_node_config
@@ -76,19 +75,6 @@ def test_run_that_is_planned_after_the_restarts_succeeds_with_one_server_down(na
         assert (await scenario.call_client("wait_for_run", new_plan.run_id, timeout_seconds=30)).state == "succeeded"
         with pytest.raises(UnavailableError, match="server-3"):  # It may hold the only copy of a cancellation.
             await scenario.call_client("get_status", old_plan.run_id)
-
-    simulate_scenario(execute_schedule)
-
-
-def test_list_names_the_only_site_whose_runs_it_may_lack_after_a_rolling_restart():
-    async def execute_schedule(scenario):
-        run_id = await scenario.submit_runs()
-        scenario.kill_nodes("rna-2")
-        for server in SERVERS:
-            await scenario.restart_nodes(server)
-        with pytest.raises(IncompleteListError, match="only runs with rna-2 can be missing") as raised:
-            await scenario.call_client("list_runs")
-        assert [(status.run_id, status.state) for status in raised.value.statuses] == [(run_id, "succeeded")]
 
     simulate_scenario(execute_schedule)
 

@@ -41,6 +41,19 @@ async def list_as_colleague(scenario):
     return [status.run_id for status in await task]
 
 
+def test_run_of_another_researcher_with_an_absent_site_refuses_no_list_during_a_rolling_restart():
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_runs()
+        scenario.kill_nodes("rna-1")
+        await scenario.restart_nodes("server-1")
+        assert await list_as_colleague(scenario) == [run_id]
+        await scenario.restart_nodes("server-2")
+        with pytest.warns(UserWarning, match="have not reported their runs: rna-1;"):
+            assert await list_as_colleague(scenario) == []
+
+    simulate_scenario(execute_schedule)
+
+
 def test_new_server_lists_the_run_of_a_retired_site():
     async def execute_schedule(scenario):
         run_id, address = await scenario.submit_runs(), scenario.consortium.create_server()

@@ -1,7 +1,7 @@
 from msgspec.structs import replace
 
 from fedmatch.protocol.api import RunList
-from fedmatch.replication.replies import describe_list_gap
+from fedmatch.replication.list_gaps import find_list_gap
 
 SERVERS = frozenset({"server-1", "server-2", "server-3"})
 
@@ -13,10 +13,10 @@ def test_list_without_a_site_needs_all_servers_at_level_1_or_a_site_and_two_serv
     run_lists = dict.fromkeys(SERVERS, RunList([], known_sites=sites, caught_up_sites=present, **fields))
     informed = RunList([], known_sites=sites, caught_up_sites=sites, **fields)
     for replies in (run_lists, run_lists | {"server-1": informed}, {"server-1": informed, "server-2": informed}):
-        assert describe_list_gap(replies, [SERVERS]).startswith("these sites have not reported their runs: protein;")
-    assert describe_list_gap(dict.fromkeys(SERVERS, informed), [SERVERS]) is None
+        assert find_list_gap(replies, [SERVERS]).reason.startswith("these sites have not reported their runs: protein;")
+    assert find_list_gap(dict.fromkeys(SERVERS, informed), [SERVERS]) is None
     at_level_2 = replace(informed, covered_partners={"rna": sites})
     for second in (at_level_2, RunList([], transitive_sites=sites)):
-        assert describe_list_gap({"server-1": at_level_2, "server-2": second}, [SERVERS]) is None
-    assert "start server-3" in describe_list_gap({"server-1": at_level_2, "server-2": RunList([])}, [SERVERS])
-    assert "start server-2, server-3" in describe_list_gap({"server-1": at_level_2}, [SERVERS])
+        assert find_list_gap({"server-1": at_level_2, "server-2": second}, [SERVERS]) is None
+    assert "start server-3" in find_list_gap({"server-1": at_level_2, "server-2": RunList([])}, [SERVERS]).reason
+    assert "start server-2, server-3" in find_list_gap({"server-1": at_level_2}, [SERVERS]).reason
