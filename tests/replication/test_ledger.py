@@ -75,7 +75,7 @@ def test_records_are_merged_and_survive_a_restart(open_ledger):
     merged = replace(first, cancellation=second.cancellation)
     assert ledger.store_records([first, second]) == [(None, first), (first, merged)]
     catalog = Catalog((DatasetInfo("tonsil", "a" * 64, "protein", 1000, 100, ("CD3",)),))
-    ledger.store_catalog(SITE, catalog)
+    ledger.store_catalogs([(SITE, catalog)])
     assert open_ledger(is_owner=False).read_record(first.run_id) == merged
     ledger.close()
     assert open_ledger().read_record(first.run_id) == merged

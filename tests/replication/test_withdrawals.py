@@ -10,13 +10,18 @@ from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Cursor, Withdrawals
 from fedmatch.protocol.placement import get_site_key
 from fedmatch.protocol.restrictions import Generation, RegistrationRemoval, RunRemoval, WithdrawalKey
 from fedmatch.protocol.typed_records import SiteRestriction, SiteWithdrawal
+from fedmatch.replication import withdrawals
 from fedmatch.replication.ledger import Ledger
-from fedmatch.replication.withdrawals import create_site_records, merge_withdrawals, read_withdrawals
+from fedmatch.replication.withdrawals import create_site_records, merge_site_records, read_withdrawals
 from tests.archives.archive import extract_archive
 from tests.replication.test_ledger import create_run, execute_sql
 
 KEY, SUBJECT, SITE = WithdrawalKey("a" * 64, "b" * 64), "c" * 48, "protein-1"
 MESSAGE = Withdrawals(frozenset([KEY]), restrictions=frozenset([RunRemoval("d" * 24), Generation(SUBJECT, 7)]))
+
+
+def merge_withdrawals(directory, ledger, site, records):
+    return merge_site_records(directory, ledger, [(site, records)])[0]
 
 
 @pytest.fixture
@@ -98,3 +103,14 @@ def test_ledger_of_the_previous_release_keeps_its_keys(tmp_path):
         }
         >= {row for row in expected if row[1] != "0" * 63 + "4"}
     )  # A repeated policy replaces its earlier number.
+
+
+def test_batch_gives_each_site_only_its_own_records_and_flushes_each_directory_once(ledger, tmp_path, monkeypatch):
+    flushed_paths, other_site = [], f"{SITE}-2"
+    monkeypatch.setattr(withdrawals, "sync_path", flushed_paths.append)
+    other_message = Withdrawals(restrictions=frozenset([Generation(SUBJECT, 1)]))
+    requests = [(SITE, ()), (other_site, create_site_records(other_site, other_message))]
+    requests.append((SITE, create_site_records(SITE, MESSAGE)))
+    assert merge_site_records(tmp_path, ledger, requests) == [MESSAGE, other_message, MESSAGE]
+    names = "restrictions", f"restrictions/{SITE}", f"restrictions/{other_site}", "withdrawals", f"withdrawals/{SITE}"
+    assert sorted(flushed_paths) == [tmp_path / name for name in names]

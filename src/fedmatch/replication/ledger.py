@@ -277,9 +277,10 @@ class Ledger:
                     if record := _select_record(database, run_id):
                         _replace_record(database, record)
 
-    def store_catalog(self, site: str, catalog: Catalog) -> None:
+    def store_catalogs(self, catalogs: Sequence[tuple[str, Catalog]]) -> None:
+        rows = [(site, msgspec.msgpack.encode(catalog)) for site, catalog in catalogs]
         with self._open_transaction() as database:
-            database.execute("REPLACE INTO catalogs VALUES (?, ?)", (site, msgspec.msgpack.encode(catalog)))
+            database.executemany("REPLACE INTO catalogs VALUES (?, ?)", rows)
 
     def read_catalogs(self) -> dict[str, Catalog]:
         with self._open_transaction() as database:
@@ -317,8 +318,9 @@ class Ledger:
             return sum(merge_typed_record(database, record) for record in records) > 0
 
     def list_records(self, record_type: type[_Record], key_prefix: str = "") -> list[_Record]:
+        prefix = f"{record_type.__name__}/{key_prefix}"  # With GLOB, SQLite would compile the query for each call.
         with self._open_transaction() as database:
-            records = select_typed_records(database, "key GLOB ?", f"{record_type.__name__}/{key_prefix}*")
+            records = select_typed_records(database, "key BETWEEN ?1 AND ?1 || char(0x10FFFF)", prefix)
         return [record for record in records if isinstance(record, record_type)]
 
 

@@ -52,6 +52,11 @@ def describe_missing_pulls(missing_pulls: Mapping[str, Iterable[str]]) -> str:
     )
 
 
+def extend_set(names: frozenset[str], additions: Set[str]) -> frozenset[str]:
+    """An unchanged set keeps its identity, which saves its copy and makes later comparisons free."""
+    return names if additions <= names else names | additions
+
+
 class PullHistory:
     """The peers that a process has pulled, and the nodes that each of them had pulled by then."""
 
@@ -91,5 +96,6 @@ class PullHistory:
         for server in servers - self._trusted_peers:
             if not candidates:
                 break
-            candidates &= frozenset[str]().union(*(sites for sites in self._peer_sets.get(server, ()) if site in sites))
+            shared_sets = (candidates & sites for sites in self._peer_sets.get(server, ()) if site in sites)
+            candidates = frozenset[str]().union(*shared_sets)
         return candidates

@@ -1,14 +1,14 @@
 """How far a server process has caught up, by the rule of `quorum.py`. None of it is stored."""
 
 import uuid
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Set
 from typing import Protocol
 
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol.messages import Level, Membership, Merged, Opened, Page
 from fedmatch.protocol.placement import Placement, get_site_key
 from fedmatch.protocol.records import RunRecord
-from fedmatch.replication.quorum import PullHistory, intersects_majorities
+from fedmatch.replication.quorum import PullHistory, extend_set, intersects_majorities
 
 
 class ServerView(Protocol):
@@ -48,6 +48,9 @@ class ServerCatchUp:
     def known_sites(self) -> frozenset[str]:
         """Every site that may have a run."""
         return self._configured_sites | self.seen_sites
+
+    def add_seen_sites(self, sites: Set[str]) -> None:
+        self.seen_sites = extend_set(self.seen_sites, sites)
 
     def _create_history(self) -> PullHistory:
         history = PullHistory()
@@ -99,7 +102,8 @@ class ServerCatchUp:
 
     def add_pull(self, site: str, last_page: Page) -> bool:
         """Return whether the pull counts. It does not if the site has selected the records by another placement."""
-        self.seen_sites |= last_page.known_sites | {site}
+        self.add_seen_sites(last_page.known_sites)
+        self.add_seen_sites({site})
         has_same_version = last_page.membership_version == self._members.membership.version
         if not (has_same_version and last_page.has_all_records) or self._members.describe_conflict(site):
             return False

@@ -7,7 +7,7 @@ from typing import Protocol
 from fedmatch.protocol.messages import Level, Membership, Page
 from fedmatch.protocol.placement import Placement, get_site_key
 from fedmatch.protocol.records import RunRecord
-from fedmatch.replication.quorum import PullHistory, intersects_majorities
+from fedmatch.replication.quorum import PullHistory, extend_set, intersects_majorities
 
 _EPOCH_BYTES = 8
 
@@ -93,14 +93,15 @@ class SiteCatchUp:
 
     def add_pull(self, server: str, last_page: Page, has_withdrawals: bool) -> None:
         """`has_withdrawals` says that `server` had lost no withdrawal when it sent them, which precedes the pull."""
-        self.known_sites |= last_page.known_sites
+        self.known_sites = extend_set(self.known_sites, last_page.known_sites)
         self.max_catalog_version = max(self.max_catalog_version, last_page.catalog_version)
         if last_page.membership_version != self._members.membership.version:
             return
         pulls = self._last_pulls = self._pulls
         pulls.history.add_pull(server, last_page.pulled_peers)
-        candidates = self.known_sites.union(last_page.pulled_peers or ()) - pulls.partners
-        pulls.partners |= pulls.history.select_partners(self._site, pulls.placement.live_servers, candidates)
+        candidates = extend_set(self.known_sites, last_page.pulled_peers or frozenset()) - pulls.partners
+        partners = pulls.history.select_partners(self._site, pulls.placement.live_servers, candidates)
+        pulls.partners = extend_set(pulls.partners, partners)
         if has_withdrawals:
             pulls.withdrawal_servers |= {server}
 

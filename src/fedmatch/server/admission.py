@@ -44,6 +44,8 @@ class Admission:
         self.driver_count += change
         for key in (*request.sites, request.sites, _get_researcher_key(request), _get_queue_key(request)):
             self._counts[key] += change
+            if not self._counts[key]:  # Each scheduling pass copies the counts.
+                del self._counts[key]
         if change > 0:
             self._start_times |= dict.fromkeys((None, *request.sites), time.monotonic())
 

@@ -5,10 +5,9 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, TypeVar
+from typing import Any, Generic, TypeVar
 
-from fedmatch.protocol.records import RunRecord
-from fedmatch.replication.ledger import Ledger, LedgerError
+from fedmatch.replication.ledger import LedgerError
 from fedmatch.storage.timer import OperationTimer
 from fedmatch.transport.events import wait_for_event
 
@@ -21,6 +20,7 @@ _SLOW_HOLD_SECONDS = 10.0
 _POLL_SECONDS = 0.25
 _MAX_BATCH_COUNT = 32
 """Each statement waits for the GIL, so at a saturated server a long transaction would look like a blocked disk."""
+_Record = TypeVar("_Record")
 _Result = TypeVar("_Result")
 
 
@@ -28,23 +28,23 @@ class BlockedLedgerError(LedgerError):
     """An operation has not returned yet. It may still succeed."""
 
 
-class WriteBatch:
+class WriteBatch(Generic[_Record, _Result]):
     """Records that share one transaction and flush. More can join until the worker's thread starts it."""
 
-    def __init__(self, ledger: Ledger, record: RunRecord) -> None:
+    def __init__(self, operation: Callable[[list[_Record]], _Result], record: _Record) -> None:
         self.records = [record]
-        self._ledger, self._lock, self._has_started = ledger, threading.Lock(), False
+        self._operation, self._lock, self._has_started = operation, threading.Lock(), False
 
-    def add_record(self, record: RunRecord) -> bool:
+    def add_record(self, record: _Record) -> bool:
         with self._lock:
             if is_open := not self._has_started and len(self.records) < _MAX_BATCH_COUNT:
                 self.records.append(record)
             return is_open
 
-    def store_records(self) -> list[tuple[RunRecord | None, RunRecord]]:
+    def store_records(self) -> _Result:
         with self._lock:
             self._has_started = True
-        return self._ledger.store_records(self.records)
+        return self._operation(self.records)
 
 
 class LedgerWorker:
@@ -105,3 +105,21 @@ class LedgerWorker:
 
     async def call(self, operation: Callable[..., _Result], *arguments: Any) -> _Result:
         return await self.wait_for_result(self.start_operation(operation, *arguments))
+
+
+class BatchWriter(Generic[_Record, _Result]):
+    """Gives concurrent writes of one kind to a single call of `operation`."""
+
+    def __init__(self, worker: LedgerWorker, operation: Callable[[list[_Record]], _Result]) -> None:
+        self._worker, self._operation = worker, operation
+        self._last_write: tuple[WriteBatch[_Record, _Result], asyncio.Future[_Result]] | None = None
+
+    async def write_record(self, record: _Record) -> tuple[_Result, int]:
+        """Return the result of the batch, and the index of `record` in it."""
+        self._worker.check_not_blocked()
+        if self._last_write is None or not self._last_write[0].add_record(record):
+            batch = WriteBatch(self._operation, record)
+            self._last_write = batch, self._worker.start_operation(batch.store_records)
+        batch, write = self._last_write
+        index = len(batch.records) - 1
+        return await self._worker.wait_for_result(write), index

@@ -3,11 +3,15 @@
 import asyncio
 from collections import Counter
 from collections.abc import Callable
+from functools import lru_cache
 
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol.messages import Membership
 from fedmatch.protocol.placement import Placement
 from fedmatch.transport.membership import MembershipStore
+
+_share_names: Callable[[tuple[str, ...]], frozenset[str]] = lru_cache(maxsize=16)(frozenset)
+"""Equal lists become one object, which is compared by its identity."""
 
 
 class Members:
@@ -36,8 +40,8 @@ class Members:
         return self._configured_servers
 
     def set_configured_servers(self, site: str, names: tuple[str, ...]) -> None:
-        if names and frozenset(names) != self._site_lists.get(site):
-            self._site_lists[site] = frozenset(names)
+        if names and (site_servers := _share_names(names)) != self._site_lists.get(site):
+            self._site_lists[site] = site_servers
             counts = Counter(self._site_lists.values())
             ((servers, count),) = counts.most_common(1)
             if count > counts[self._configured_servers]:
@@ -46,7 +50,7 @@ class Members:
     def describe_conflict(self, site: str) -> str | None:
         """Return why `site` counts for no quorum, if it places runs on other servers than the other sites do."""
         servers = self._site_lists.get(site, self._configured_servers)
-        if self.membership.version or servers == self._configured_servers:
+        if self.membership.version or servers is self._configured_servers or servers == self._configured_servers:
             return None
         return (
             f"the node.toml of site {site} lists the servers {', '.join(sorted(servers))}, but other sites list "

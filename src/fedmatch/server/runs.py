@@ -95,7 +95,7 @@ class RunTable:
         """Called with each record that has gained something which its sites may not learn from a driver."""
         self.site_copies = SiteCopies()
         self._server, self._on_change = server, on_change
-        self._last_write: tuple[WriteBatch, asyncio.Future[_Changes]] | None = None
+        self._last_write: tuple[WriteBatch[RunRecord, _Changes], asyncio.Future[_Changes]] | None = None
         self._deferred_records: list[RunRecord] = []
         self._write_time = 0.0
         self._max_sort_time = ledger.read_max_sort_time()
@@ -169,7 +169,7 @@ class RunTable:
     def _start_write(self, record: RunRecord) -> tuple[asyncio.Future[_Changes], int]:
         self.worker.check_not_blocked()
         if self._last_write is None or not self._last_write[0].add_record(record):
-            batch, self._write_time = WriteBatch(self.ledger, record), time.monotonic()
+            batch, self._write_time = WriteBatch(self.ledger.store_records, record), time.monotonic()
             self._last_write = batch, self.worker.start_operation(batch.store_records)
             self._last_write[1].add_done_callback(partial(self._finish_write, batch.records))
         batch, write = self._last_write

@@ -22,7 +22,8 @@ from fedmatch.replication.ledger import LedgerError
 from fedmatch.replication.puller import RecordPuller, get_announcement_seconds
 from fedmatch.replication.server_state import ServerCatchUp
 from fedmatch.replication.verifier import RecordVerifier
-from fedmatch.replication.withdrawals import create_site_records, merge_withdrawals
+from fedmatch.replication.withdrawals import SiteRecords, create_site_records, merge_site_records
+from fedmatch.server.ledger import BatchWriter
 from fedmatch.server.members import Members
 from fedmatch.server.runs import RunTable
 from fedmatch.server.waits import CATCH_UP_SECONDS
@@ -41,7 +42,7 @@ class SiteLink:
     start_time: float
     pull_task: asyncio.Task[None] = field(init=False)
     last_page: messages.Page | None = None
-    """That of the last pull, without its records; None if the pull does not count for the catch-up."""
+    """Of the last pull, with no collection but `partners`; None if the pull does not count for the catch-up."""
     status: messages.SiteStatus | None = None
     sent_status: messages.ServerStatus | None = None
     has_catalog: bool = False
@@ -79,6 +80,10 @@ class SiteRegistry:
         self._announcement: asyncio.TimerHandle | None = None
         self._start_time = self.catch_up_time = time.monotonic()
         self._runs, self._verifier, self._on_change = runs, verifier, on_change
+        self._catalog_writer = BatchWriter(runs.worker, runs.ledger.store_catalogs)
+        self._record_writer = BatchWriter[SiteRecords, list[messages.Withdrawals]](
+            runs.worker, lambda requests: merge_site_records(members.directory, runs.ledger, requests)
+        )
         self._disconnect_times: dict[str, float] = {}
         self._server_status = messages.ServerStatus(
             False, messages.NODE_VERSION, membership_version=members.membership.version
@@ -276,14 +281,15 @@ class SiteRegistry:
         self, site: str, records: Sequence[RunRecord], cursor: tuple[str, messages.Cursor]
     ) -> None:
         await self._runs.store_records(records, cursor)
-        self.catch_up.seen_sites |= {name for record in records for name in record.request.sites}
+        self.catch_up.add_seen_sites({name for record in records for name in record.request.sites})
         for record in records:
             self._runs.note_site_copy(site, record)
 
     def _finish_pull(self, link: SiteLink, page: messages.Page) -> None:
         site, pulled_sites = link.connection.peer.name, self.catch_up.history.peers
-        link.last_page = replace(page, records=()) if self.catch_up.add_pull(site, page) else None
-        if self.catch_up.history.peers != pulled_sites and self._announcement is None:
+        is_counted = self.catch_up.add_pull(site, page)
+        link.last_page = replace(page, records=(), pulled_peers=None, known_sites=frozenset()) if is_counted else None
+        if len(self.catch_up.history.peers) != len(pulled_sites) and self._announcement is None:
             delay_seconds = get_announcement_seconds(len(self._members.placement.servers), len(self.links))
             self._announcement = asyncio.get_running_loop().call_later(delay_seconds, self._announce_catch_up)
 
@@ -298,9 +304,8 @@ class SiteRegistry:
         return replace(await self.store_site_records(site, create_site_records(site, message)), is_complete=is_complete)
 
     async def store_site_records(self, site: str, records: Sequence[TypedRecord]) -> messages.Withdrawals:
-        return await self._runs.worker.call(
-            merge_withdrawals, self._members.directory, self._runs.ledger, site, records
-        )
+        replies, index = await self._record_writer.write_record((site, records))
+        return replies[index]
 
     async def _handle_message(self, link: SiteLink, message: messages.SiteToServer) -> messages.ServerToSite | None:
         site = link.connection.peer.name
@@ -366,12 +371,12 @@ class SiteRegistry:
 
     async def store_catalog(self, site: str, catalog: messages.Catalog) -> None:
         """Keep the catalog, so that runs can be submitted while the site is offline."""
-        self.catch_up.seen_sites |= {site}
+        self.catch_up.add_seen_sites({site})
         if site in self.catch_up.retired_sites:
             self.received_catalogs[site] = catalog
         if self.catalogs.get(site) != catalog:
             self.catalogs[site] = catalog
             try:
-                await self._runs.worker.call(self._runs.ledger.store_catalog, site, catalog)
+                await self._catalog_writer.write_record((site, catalog))
             except LedgerError as error:
                 _LOGGER.warning("cannot store the catalog of site %s: %s", site, error)

@@ -7,6 +7,7 @@ from prometheus_client import REGISTRY
 
 from fedmatch.protocol import messages
 from fedmatch.protocol.placement import Placement
+from fedmatch.replication.ledger import Ledger
 from fedmatch.site.daemon.links import ServerLinks
 from tests.simulator.cluster.consortium import SITES, simulate_consortium
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
@@ -55,3 +56,23 @@ def test_metrics_name_an_absent_site():
         assert get_absence_seconds("rna-2") == 0
 
     simulate_scenario(stop_site, server_count=1)
+
+
+def test_sites_that_connect_together_share_the_transactions_of_a_server(monkeypatch):
+    counts = Counter()
+    for name in ("merge_records", "store_catalogs"):
+
+        def count_write(ledger, records, name=name, write=getattr(Ledger, name)):  # noqa: B008
+            counts[name] += 1
+            return write(ledger, records)
+
+        monkeypatch.setattr(Ledger, name, count_write)
+
+    async def start_sites(consortium):
+        consortium.network.draw_delay = lambda *_: 0.01
+        await asyncio.sleep(STEP_SECONDS)
+        return consortium.network.message_counts
+
+    message_counts = simulate_consortium(start_sites, 0, 1, sites=[f"rna-{number}" for number in range(24)])
+    assert 0 < counts["merge_records"] <= message_counts["Withdrawals"] / 4
+    assert 0 < counts["store_catalogs"] <= message_counts["Catalog"] / 4

@@ -71,7 +71,7 @@ def test_site_that_reads_a_column_is_not_reported_as_full():
 def test_status_and_log_name_a_server_that_cannot_store_withdrawals():
     async def execute_schedule(scenario):
         error = LedgerError("the withdrawals cannot be stored: no space")
-        with patch.object(sites, "merge_withdrawals", side_effect=error), patch.object(sites, "_LOGGER") as logger:
+        with patch.object(sites, "merge_site_records", side_effect=error), patch.object(sites, "_LOGGER") as logger:
             await scenario.restart_nodes(SITE)
             status = await scenario.call_client("get_status", run_id := await scenario.submit_runs())
         assert status.reason == "site rna-1 waits for server server-1: the withdrawals cannot be stored: no space"
@@ -92,16 +92,17 @@ def test_server_is_down_while_its_node_directory_cannot_store_a_key():
         scenario.consortium.create_client("second")
         await scenario.submit_runs()
         assert await is_listed_as_up()
-        with patch.object(withdrawals, "write_file", side_effect=OSError(errno.ENOSPC, "No space left on device")):
+        with patch.object(withdrawals, "open_descriptor", side_effect=OSError(errno.ENOSPC, "No space left on device")):
             key = WithdrawalKey("a" * 64, "b" * 64)
-            with patch.object(sites, "merge_withdrawals", partial(merge_with_key, key)):
+            with patch.object(sites, "merge_site_records", partial(merge_with_key, key)):
                 await scenario.restart_nodes(SITE)
                 await asyncio.sleep(STEP_SECONDS)
                 assert not await is_listed_as_up()
         assert await is_listed_as_up()
 
-    def merge_with_key(key, directory, ledger, site, records):
-        return withdrawals.merge_withdrawals(directory, ledger, site, [*records, SiteWithdrawal(site, key)])
+    def merge_with_key(key, directory, ledger, requests):
+        requests = [(site, [*records, SiteWithdrawal(site, key)]) for site, records in requests]
+        return withdrawals.merge_site_records(directory, ledger, requests)
 
     simulate_scenario(execute_schedule, 1)
 

@@ -46,6 +46,10 @@ class _Progress(NamedTuple):
     known_sites: frozenset[str]
     partners: frozenset[str]
 
+    def adapt_to_link(self, link: "ServerLink", keys: frozenset[WithdrawalKey | Restriction]) -> "_Progress":
+        """`has_withdrawals` also says that the server has stored the site's `keys`."""
+        return self if link.stored_withdrawals == keys else self._replace(has_withdrawals=False)
+
     def omit_sets(self) -> "_Progress":
         return self._replace(pulled_peers=frozenset(), known_sites=frozenset(), partners=frozenset())
 
@@ -228,7 +232,8 @@ class ServerLinks:
 
     def report_status(self, status: messages.SiteStatus) -> None:
         """Send each server whatever has changed since it was last told."""
-        withdrawals = self._list_own_keys()
+        withdrawals, version = self._list_own_keys(), self._members.membership.version
+        progress = self._get_own_progress()
         holders = {run_id: self._members.placement.get_holders(run_id) for run_id in status.missing_results}
         for name, link in self.links.items():
             link_status = status
@@ -238,14 +243,13 @@ class ServerLinks:
                 link_status = replace(link_status, is_catalog_outdated=True)
             if link.sent_status is not link_status and (status.is_disk_blocked or not link.is_catalog_pending):
                 self._send_status(link, link_status)
-            version = self._members.membership.version
             if link.withdrawal_reply and (link.stored_withdrawals, link.withdrawal_reply[0]) != (withdrawals, version):
                 link.are_withdrawals_due.set()
-            self._announce_progress(link)
+            self._announce_progress(link, progress.adapt_to_link(link, withdrawals))
 
-    def _announce_progress(self, link: ServerLink) -> None:
+    def _announce_progress(self, link: ServerLink, progress: _Progress) -> None:
         """Every pull of one of many servers extends the sets, and must not make all the others pull again."""
-        progress, announced, now = self._get_progress(link), link.announced_progress, time.monotonic()
+        announced, now = link.announced_progress, time.monotonic()
         if progress == announced:
             return
         if self._members.placement.is_partitioned and announced and announced.omit_sets() == progress.omit_sets():
@@ -256,11 +260,13 @@ class ServerLinks:
         self._notify_server(link, messages.RecordsChanged())
 
     def _get_progress(self, link: ServerLink) -> _Progress:
+        return self._get_own_progress().adapt_to_link(link, self._list_own_keys())
+
+    def _get_own_progress(self) -> _Progress:
         catch_up = self.catch_up
-        are_stored = catch_up.local_withdrawals is not None and link.stored_withdrawals == self._list_own_keys()
         return _Progress(
             is_caught_up=catch_up.state.has_pulled_all_servers and catch_up.state.has_offered_records,
-            has_withdrawals=are_stored and catch_up.has_withdrawals,
+            has_withdrawals=catch_up.local_withdrawals is not None and catch_up.has_withdrawals,
             has_all_records=catch_up.state.has_offered_records,
             membership_version=self._members.membership.version,
             pulled_peers=catch_up.state.pulled_servers,

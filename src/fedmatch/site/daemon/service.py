@@ -179,9 +179,9 @@ class _Site:
                 self._has_unpublished_change = True
             if replace(current, version=max_version) != catalog:
                 catalog = replace(current, version=max(max_version + 1, int(1000 * time.time())))
+            outdated_links = [link for link in links if may_publish and link.sent_catalog is not catalog]
+            await asyncio.gather(*(self._publish_catalog(link, catalog) for link in outdated_links))  # One flush.
             for link in links:
-                if may_publish:
-                    await self._publish_catalog(link, catalog)
                 link.is_catalog_pending = False
             if links and all(link.sent_catalog is catalog for link in links):
                 self._has_unpublished_change = False
@@ -218,8 +218,6 @@ class _Site:
             self._written_replay_failures = rejections
 
     async def _publish_catalog(self, link: ServerLink, catalog: messages.Catalog) -> None:
-        if link.sent_catalog is catalog:
-            return
         try:
             message = await self._host.outbox.authorize_message(catalog, link.name)
         except (LedgerError, OSError) as error:
