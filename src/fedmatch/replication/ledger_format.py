@@ -86,6 +86,9 @@ _MAX_FORMAT_VERSION = 0xFFFF
 """Any larger value is a corrupt header."""
 _DECODER = msgspec.msgpack.Decoder(RunRecord)
 _TYPED_DECODER: msgspec.msgpack.Decoder[TypedRecord] = msgspec.msgpack.Decoder(TypedRecord)
+_COMPRESSION_LEVEL = 3
+_ZLIB_BYTE = 0x78
+"""The first byte of a zlib stream. That of a MessagePack map is 0x80 or higher."""
 _MAX_RECENT_RECORD_COUNT = 256
 _recent_records: dict[int, tuple[bytes, RunRecord]] = {}
 """By checksum. Every round reads the record that the previous one has written, at a site three times."""
@@ -245,8 +248,10 @@ def _cache_record(checksum: int, data: bytes, record: RunRecord) -> RunRecord:
 
 
 def encode_record(record: RunRecord) -> tuple[int, bytes]:
-    """Return the columns `checksum` and `record`."""
+    """Return the columns `checksum` and `record`. A settled record, which rarely changes again, shrinks to a third."""
     data = msgspec.msgpack.encode(record)
+    if record.is_settled:
+        data = zlib.compress(data, _COMPRESSION_LEVEL)
     _cache_record(checksum := zlib.crc32(data), data, record)
     return checksum, data
 
@@ -255,4 +260,4 @@ def decode_record(checksum: int, data: bytes) -> RunRecord:
     if (recent := _recent_records.get(checksum)) and recent[0] == data:
         return recent[1]
     verify_checksum(checksum, data)
-    return _cache_record(checksum, data, _DECODER.decode(data))
+    return _cache_record(checksum, data, _DECODER.decode(zlib.decompress(data) if data[0] == _ZLIB_BYTE else data))

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol import placement
 from fedmatch.protocol.records import RunCommand, Signed
-from fedmatch.replication import quorum, replies
+from fedmatch.replication import list_gaps, quorum, replies
 from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.replication.puller import RecordPuller
 from fedmatch.replication.server_state import ServerCatchUp
@@ -43,7 +43,7 @@ def require_safeguard(function, fragment, replacement, server_count=3):
     return register_schedule
 
 
-@require_safeguard(replies._describe_group_gap, "frozenset() if absent_servers else", "")
+@require_safeguard(list_gaps.find_list_gap, "frozenset() if absent else", "")
 async def list_without_the_confirming_nodes(scenario):
     with scenario.separate_nodes(OTHER_SERVERS, SITES):
         await asyncio.sleep(STEP_SECONDS)
