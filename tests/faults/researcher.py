@@ -141,7 +141,11 @@ class Researcher:
             statuses = self.client.list_runs(count)
             oldest_time = min(status.submitted_at for status in statuses) if len(statuses) >= count else 0.0
             self._writer.write_event(
-                "list", start_time=start_time, oldest_time=oldest_time, statuses=list(map(describe_status, statuses))
+                "list",
+                start_time=start_time,
+                oldest_time=oldest_time,
+                statuses=list(map(describe_status, statuses)),
+                unknown_sites=sorted(statuses.unknown_sites),
             )
 
     def send_command(self, action, run_id, *, is_repeated=True):

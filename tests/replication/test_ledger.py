@@ -7,6 +7,7 @@ import zlib
 from collections import Counter
 from contextlib import ExitStack, closing, suppress
 from random import Random
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -16,6 +17,7 @@ from fedmatch.errors import InputError
 from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, DatasetInfo
 from fedmatch.protocol.records import Outcome, OutcomeStage
 from fedmatch.protocol.spec import SIDES
+from fedmatch.replication import ledger_format
 from fedmatch.replication.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
 from fedmatch.replication.ledger_format import FORMAT_VERSION
 from tests.simulator.method import compute_reference
@@ -480,3 +482,14 @@ def count_instructions(ledger, history_count):
 
 def test_work_does_not_grow_with_the_history(open_ledger):
     assert count_instructions(open_ledger("long"), 3000) == count_instructions(open_ledger("short"), 300)
+
+
+def test_settled_record_takes_less_than_half_of_its_encoding_and_is_read_whole(open_ledger, tmp_path):
+    values = tuple(round(Random(index).random(), 2) for index in range(1500))
+    commit = replace(COMMITS[-1], report=replace(COMMITS[-1].report, metrics={"population_shares": values}))
+    record = replace(create_ended_run(0), commits=(*COMMITS[:-1], commit))
+    open_ledger().store_records([record])
+    ((byte_count,),) = execute_sql(tmp_path / "ledger", "SELECT length(record) FROM runs")
+    assert byte_count < len(msgspec.msgpack.encode(record)) / 2
+    with patch.dict(ledger_format._recent_records, clear=True):
+        assert open_ledger(is_owner=False).read_record(record.run_id) == record

@@ -66,7 +66,7 @@ class ServerPool:
         self._other_addresses: dict[str, ServerAddress] = {}
         self._failure_times: dict[str, float] = {}
         self._latency_seconds = 0.0
-        self._probes = ServerProbes(lambda server: self.post_request(server, api.GetLoad(), int))
+        self._probes = ServerProbes()
         self._revocation_digests: dict[str, str] = {}
         """That of each server whose lists this node has adopted. The node may know of further revocations."""
 
@@ -197,13 +197,20 @@ class ServerPool:
         """Return the servers of long polls whose probe is overdue. A poll that ends soon needs no probe."""
         min_time = time.monotonic() - PROBE_INTERVAL_SECONDS
         servers = (name for name, start_time in start_times.items() if start_time <= min_time or self.is_avoided(name))
-        return [server for server in servers if self._probes.check_server(server) >= overdue_seconds]
+        return [
+            server
+            for server in servers
+            if self._probes.check_server(server, partial(self._read_load, server)) >= overdue_seconds
+        ]
+
+    def _read_load(self, server: str) -> int:
+        return self.post_request(server, api.GetLoad(), int)
 
     def read_loads(self, servers: Iterable[str]) -> dict[str, int]:
         """Return the replies to `GetLoad`. A server that needs twice as long as the first to reply is left out."""
         race, loads, end_time = Race[int](is_concurrent=True), dict[str, int](), time.monotonic() + _LOAD_SECONDS
         for server in servers:
-            race.start_call(server, partial(self.post_request, server, api.GetLoad(), int))
+            race.start_call(server, partial(self._read_load, server))
         while ended := race.take_result(end_time):
             server, result, seconds = ended
             if isinstance(result, int):

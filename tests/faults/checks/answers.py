@@ -54,14 +54,18 @@ def check_plans_never_return_to_a_superseded_dataset(history):
 
 
 def check_lists_are_complete(history):
-    """A list has every confirmed run that is newer than its last entry, and none whose removal was confirmed."""
+    """A list has every confirmed run that is newer than its last entry, and none whose removal was confirmed.
+
+    It may lack only those of the sites that it names as unknown.
+    """
     removal_times = {event["run"]: event["time"] for event in history.list_events("client", "remove")}
     for reply in history.list_events("client", "list"):
         run_ids, time = {status["run"] for status in reply["statuses"]}, reply["time"]
         for run_id in history.confirmations["submit"].keys() - run_ids:
             is_expected = history.plans[run_id]["time"] > reply["oldest_time"] + CLOCK_TOLERANCE_SECONDS
             is_expected = is_expected and removal_times.get(run_id, time) >= time
-            if is_expected and _was_confirmed(history, "submit", run_id, reply):
+            is_named = any(site in reply.get("unknown_sites", ()) for site in history.plans[run_id]["job"][:2])
+            if is_expected and not is_named and _was_confirmed(history, "submit", run_id, reply):
                 yield f"the list at {time} lacks the confirmed run {run_id}"
         for run_id in run_ids:
             if _was_confirmed(history, "remove", run_id, reply):
