@@ -20,10 +20,10 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.burst import check_records, read_node_core_seconds
+from benchmarks.closed_loop import repeat_slowest_runs, run_client, summarize_interval
 from benchmarks.load import RunResult, get_percentile
 from benchmarks.remote_workers import FAULTS, RemoteWorkers, pin_to_cores, wait_for_workers
 from benchmarks.scoring import ResultScorer
-from benchmarks.sustained import repeat_slowest_runs, run_client, summarize_interval
 from fedmatch.client import Client
 from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
 from fedmatch.deploy.local import LOG_NAME, MANIFEST_NAME, LocalCluster
