@@ -213,7 +213,7 @@ def test_restart_of_a_server_does_not_restart_the_round_deadline(server):
 def test_server_whose_disk_is_blocked_raises_no_error_in_the_handler_of_withdrawals():
     async def execute_schedule(scenario):
         connection = scenario.consortium.processes["rna-1"].connections[-1]
-        with patch.object(sites, "merge_withdrawals", side_effect=LedgerError("blocked")):
+        with patch.object(sites, "merge_site_records", side_effect=LedgerError("blocked")):
             assert await connection.call(messages.Withdrawals()) is None
 
     simulate_scenario(execute_schedule, 1)
