@@ -45,6 +45,17 @@ def _apply_exponential(values: Array) -> None:
         values[index] = compute_scalar_exponential(values[index])
 
 
+@compile_inlined
+def compute_scalar_power(value: np.float32, exponent: np.float32) -> np.float32:
+    return compute_scalar_exponential(compute_scalar_logarithm(max(value, np.float32(1e-12))) * exponent)
+
+
+@compile_kernel
+def _apply_power(values: Array, exponent: np.float32) -> None:
+    for index in range(len(values)):
+        values[index] = compute_scalar_power(values[index], exponent)
+
+
 @compile_kernel
 def apply_signed_log1p(values: Array) -> None:
     """Replace each `x` of the flat float32 `values` by `sign(x) * log1p(abs(x))`."""
@@ -71,4 +82,6 @@ def compute_sigmoid(values: Array) -> Array:
 
 def compute_power(values: Array, exponent: float) -> Array:
     """Return `values ** exponent` for non-negative `values`, which count as at least 1e-12."""
-    return compute_exponential(compute_logarithm(np.maximum(values, 1e-12)) * np.float32(exponent))
+    result = np.array(values, np.float32, order="C")
+    _apply_power(result.reshape(-1), np.float32(exponent))
+    return result

@@ -3,12 +3,28 @@
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.numerics.kernels import compile_borrowing
+from fedmatch.numerics.vectors import freeze_array
+
+
+@compile_borrowing
+def _draw_rows(weights: Array, offset: float, rows: Array) -> None:
+    total = 0.0
+    for index in range(len(weights)):
+        total += weights[index]
+    row, end, step = 0, weights[0], total / len(rows)
+    for index in range(len(rows)):
+        while end <= (index + offset) * step and row < len(weights) - 1:
+            row += 1
+            end += weights[row]
+        rows[index] = row
 
 
 def draw_sample(weights: Array, count: int, offset: float) -> Array:
     """Return the ascending rows of a systematic sample with replacement; `offset`, from 0 to 1, selects the sample."""
-    ends = np.cumsum(weights, dtype=np.float64)
-    return np.searchsorted(ends[:-1], (np.arange(count) + offset) * (ends[-1] / count), side="right")
+    rows = np.empty(count, np.intp)
+    _draw_rows(freeze_array(weights, np.float64), offset, rows)
+    return rows
 
 
 def draw_uniform(seed: list[int], *shape: int) -> Array:

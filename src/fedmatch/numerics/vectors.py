@@ -44,7 +44,7 @@ def average_groups(values: Array, groups: Array, group_count: int) -> Array:
 
 
 def average_columns(values: Array) -> Array:
-    return average_groups(values, np.zeros(len(values), np.uint32), 1)[0]
+    return (sum_groups(values, np.zeros(len(values), np.uint32), 1)[0] / max(len(values), 1)).astype(np.float32)
 
 
 def compute_mean(values: Array) -> float:
@@ -100,20 +100,18 @@ def _add_four(total: Any, left: Any, right: Any) -> Any:
 
 @compile_inlined
 def _add_tiles(left: Array, right: Array, product: Array, row_count: int, inner_count: int, width: int) -> None:
-    """Add the whole tiles of two rows and eight terms. The arrays are flat, which saves most alias checks."""
+    """Add the whole tiles of two rows and four terms. The arrays are flat, which saves most alias checks."""
     one = np.int64(1)
     for row in range(0, row_count - 1, 2):
-        for inner in range(0, inner_count - 7, 8):
+        for inner in range(0, inner_count - 3, 4):
             start = row * inner_count + inner
-            upper = _get_four(left, start, one), _get_four(left, start + 4, one)
-            lower = _get_four(left, start + inner_count, one), _get_four(left, start + inner_count + 4, one)
+            upper, lower = _get_four(left, start, one), _get_four(left, start + inner_count, one)
             for column in range(width):
-                first = _get_four(right, inner * width + column, width)
-                second = _get_four(right, (inner + 4) * width + column, width)
+                terms = _get_four(right, inner * width + column, width)
                 above, below = np.uint64(row * width + column), np.uint64((row + 1) * width + column)
                 product[above], product[below] = (
-                    _add_four(_add_four(product[above], upper[0], first), upper[1], second),
-                    _add_four(_add_four(product[below], lower[0], first), lower[1], second),
+                    _add_four(product[above], upper, terms),
+                    _add_four(product[below], lower, terms),
                 )
 
 
@@ -123,7 +121,7 @@ def add_product(left: Array, right: Array, product: Array) -> None:
     inner_count, width = right.shape
     _add_tiles(left.reshape(-1), right.reshape(-1), product.reshape(-1), len(left), inner_count, width)
     for row in range(len(left)):
-        target, start = product[row], inner_count - inner_count % 8 if row < len(left) - len(left) % 2 else 0
+        target, start = product[row], inner_count if row < len(left) - len(left) % 2 else 0
         for inner in range(start, inner_count - 3, 4):
             a, b, c, d = left[row, inner], left[row, inner + 1], left[row, inner + 2], left[row, inner + 3]
             first, second, third, fourth = right[inner], right[inner + 1], right[inner + 2], right[inner + 3]

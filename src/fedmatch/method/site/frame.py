@@ -9,12 +9,13 @@ from fedmatch.method.sampling import get_round_sample_size
 from fedmatch.method.site.dataset import CalledDataset
 from fedmatch.method.site.restriction import Restriction
 from fedmatch.method.wire import decode_values, encode_values
-from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_power
+from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_power, compute_scalar_power
+from fedmatch.numerics.kernels import compile_borrowing
 from fedmatch.numerics.sampling import draw_sample
 from fedmatch.numerics.structure import Structure
 from fedmatch.numerics.vectors import (
+    MIN_SCALE,
     average_columns,
-    compute_deviations,
     divide_safely,
     normalize_rows,
     transform_rows,
@@ -29,6 +30,7 @@ _MASS_SCALE = 64
 _GOLDEN_RATIO = 0.6180339887498949
 _MIN_NOISE_SHARE = 0.02
 _POWER_OFFSET = 0.05
+_LINK_EXPONENT = np.float32(METHOD.link_exponent)
 _NOMINAL_DEVIATION = 0.2
 _PROTEIN_COFACTOR, _RNA_COFACTOR = 0.6, 0.3
 """Relative to the median link: the level at which a marker's logarithm sets in, and a gene counts as expressed."""
@@ -37,6 +39,18 @@ _PROTEIN_COFACTOR, _RNA_COFACTOR = 0.6, 0.3
 def standardize_links(links: Array, state: Arrays) -> Array:
     """`state` has the arrays of `Frame.fit_standardization`."""
     return (links - state["link_centers"]) * state["link_factors"]
+
+
+@compile_borrowing
+def _calibrate_values(values: Array, backgrounds: Array, ranges: Array, reliabilities: Array) -> None:
+    """Each argument has a row for each link."""
+    offset = np.float32(_POWER_OFFSET)
+    origin = compute_scalar_power(offset, _LINK_EXPONENT)
+    for link in range(len(values)):
+        row, background, width, reliability = values[link], backgrounds[link], ranges[link], reliabilities[link]
+        for index in range(len(row)):
+            position = max((row[index] - background) / width, np.float32(0)) + offset
+            row[index] = (compute_scalar_power(position, _LINK_EXPONENT) - origin) * reliability
 
 
 class Frame:
@@ -72,8 +86,8 @@ class Frame:
             return np.arange(len(self._masses)), np.maximum(encode_values(self._masses, _MASS_SCALE, np.uint16), 1)
         count = get_round_sample_size(self._sample_size, round_index)
         rows = draw_sample(self._masses, count, (0.5 + round_index * _GOLDEN_RATIO) % 1)
-        slots, counts = np.unique(rows, return_counts=True)
-        return slots, encode_values(counts, 1, np.uint16)
+        firsts = np.flatnonzero(np.concatenate([[True], rows[1:] != rows[:-1], [True]]))
+        return rows[firsts[:-1]], np.minimum(firsts[1:] - firsts[:-1], 2**16 - 1).astype(np.uint16)
 
     def get_links(self, slots: Array) -> Array:
         """Return the calibrated links of `slots`."""
@@ -82,26 +96,28 @@ class Frame:
     def fit_standardization(self, paired_slots: Array) -> Arrays:
         """Return the centre and the factor of each link on the pairs, whose composition is the same at both sites."""
         reference = self.get_links(paired_slots)
-        deviations = np.sqrt(np.square(compute_deviations(reference)) + METHOD.deviation_floor * METHOD.deviation_floor)
+        centers = average_columns(reference)
+        reference -= centers
+        deviations = np.sqrt(average_columns(np.square(reference, out=reference)))
+        deviations = np.sqrt(np.square(deviations) + METHOD.deviation_floor * METHOD.deviation_floor)
         factors = compute_power(_NOMINAL_DEVIATION / deviations, METHOD.deviation_exponent)
-        return {"link_centers": average_columns(reference), "link_factors": factors}
+        return {"link_centers": centers, "link_factors": factors}
 
-    def _read_links(self, features: list[list[int]]) -> tuple[Array, Array, Array]:
-        """Sum the `features` of each link: their denoised values, their populations' means, and their variances."""
-        dataset, indices = self._dataset, [index for link in features for index in link]
+    def _read_links(self, features: list[list[int]]) -> tuple[Array, Array]:
+        """Sum the `features` of each link: their denoised values and populations' means, and their variances."""
+        dataset = self._dataset
         columns = np.append(self._metacells, np.arange(-self._whole_structure.population_count, 0))
         values, variances = np.zeros((len(features), len(columns)), np.float32), np.zeros(len(features), np.float32)
-        links = np.repeat(np.arange(len(features)), list(map(len, features)))
-        rows, deviations = dataset.denoised_values[indices], dataset.linkable_deviations[indices]
-        for link, row, deviation in zip(links, rows, deviations, strict=True):
-            values[link] += row.take(columns)
-            variances[link] += deviation * deviation
-        denoised, means = np.split(values.T, [len(self._metacells)])
-        return denoised, means, variances
+        for link, indices in enumerate(features):
+            for index in indices:
+                values[link] += dataset.denoised_values[index : index + 1][0].take(columns)
+                variances[link] += np.square(dataset.linkable_deviations[index])
+        return values, variances
 
     def _calibrate_links(self, features: list[list[int]]) -> tuple[Array, Array, Array]:
         """Return the calibrated links of the frame and of the populations, and the populations' plain means."""
-        structure, (values, means, variances) = self._whole_structure, self._read_links(features)
+        structure, (values, variances) = self._whole_structure, self._read_links(features)
+        means = values[:, len(self._metacells) :].T.copy()
         shared = means[: structure.shared_population_count]
         center = transform_rows(structure.shares[None], shared)
         explained = transform_rows(structure.shares[None], np.square(shared - center))[0]
@@ -112,13 +128,9 @@ class Frame:
         backgrounds = shared.min(axis=0)
         ranges = shared.max(axis=0) - backgrounds
         reliabilities = divide_safely(ranges * ranges, ranges * ranges + noise)
-
-        def calibrate_rows(rows: Array) -> Array:
-            positions = np.maximum(divide_safely(rows - backgrounds, ranges), 0) + _POWER_OFFSET
-            origin = compute_power(np.array(_POWER_OFFSET), METHOD.link_exponent)
-            return (compute_power(positions, METHOD.link_exponent) - origin) * reliabilities
-
-        return encode_values(calibrate_rows(values), _STORED_SCALE, np.int16), calibrate_rows(means), means
+        _calibrate_values(values, backgrounds, np.where(ranges > MIN_SCALE, ranges, np.inf), reliabilities)
+        links = encode_values(values, _STORED_SCALE, np.int16)[:, : len(self._metacells)].T
+        return links, values[:, len(self._metacells) :].T[self._population_indices], means
 
     def _compute_levels(self, means: Array, features: list[int]) -> Array:
         """Return each population's expression on a scale that all links share.
