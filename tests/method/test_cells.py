@@ -6,6 +6,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from fedmatch.arrays import list_ranges
 from fedmatch.lineages.reasons import LINEAGE_CONFLICT, NO_COUNTERPART
 from fedmatch.method.directions import decode_directions
 from fedmatch.method.site import groups
@@ -39,7 +40,7 @@ def check_cells(dataset, state, pair_metacells, masks):
     choices = CellChoices(dataset, part, pair_metacells, state, None)
     unmasked = CellChoices(dataclasses.replace(dataset, cell_lineage_masks=None), part, pair_metacells, state, None)
     with mock.patch("fedmatch.method.site.cells.collect_evidence", collect_evidence_without_limits):
-        numbers, codes = unmasked.judge_cells(state["support"] > 0)
+        numbers, codes = unmasked.create_judge(state["support"] > 0)(slice(0, dataset.cell_count))
     cells, pairs = np.arange(len(numbers)), numbers.astype(int) - 1
     bounds = np.column_stack([dataset.metacell_offsets[:-1], dataset.metacell_offsets[1:]])
     offsets = groups.find_group_offsets(dataset.metacell_populations + 256 * masks.astype(int), bounds)
@@ -53,7 +54,8 @@ def check_cells(dataset, state, pair_metacells, masks):
         compute_code_scores()[codes], compute_scores(dataset, state, pairs, similarities), atol=0.015
     )
 
-    judged_numbers, judged_codes = choices.judge_cells(state["support"] > 0)
+    parts = map(choices.create_judge(state["support"] > 0), list_ranges(dataset.cell_count, 77))
+    judged_numbers, judged_codes = map(np.concatenate, zip(*parts, strict=True))
     has_counterpart = (state["support"] > 0)[dataset.metacell_populations[get_cell_metacells(dataset)]] & (
         similarities > 0
     )

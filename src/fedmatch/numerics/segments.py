@@ -5,11 +5,16 @@ of its pair numbers, with the lowest code and the distance to the highest. The c
 the entries, are the segment's levels, at most 256, and each cell stores the index of its level.
 """
 
+from collections.abc import Callable, Iterable
+
 import numpy as np
+from numpy.typing import DTypeLike
 
 from fedmatch.arrays import Array, Arrays, list_ranges
 from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
 
+ReadCells = Callable[[slice], tuple[Array, Array]]
+"""Returns the pair numbers and the codes of a range of cells."""
 _LEVEL_COUNT = 256
 _CELLS_PER_CALL = 2**17
 """Bounds the scratch memory. Each call starts a segment, so this is part of the result's bytes."""
@@ -60,24 +65,31 @@ def _encode_segments(
     return segment_count, first_entry
 
 
-def encode_segments(pair_numbers: Array, codes: Array) -> Arrays:
+def _encode_range(pair_numbers: Array, codes: Array, number_type: DTypeLike) -> Arrays:
     levels, ranges = np.empty_like(codes), np.zeros(int(pair_numbers.max()) + 1, np.int32)
-    segments, entries = (np.empty((count, _CELLS_PER_CALL), np.uint32) for count in (2, 3))
-    segment_parts, entry_parts = [], []
-    for start in range(0, len(codes), _CELLS_PER_CALL):
-        cells = slice(start, start + _CELLS_PER_CALL)
-        numbers = pair_numbers[cells].astype(np.uint32)
-        segment_count, entry_count = _encode_segments(numbers, codes[cells], ranges, levels[cells], segments, entries)
-        segment_parts.append(segments[:, :segment_count].copy())
-        entry_parts.append(entries[:, :entry_count].astype(pair_numbers.dtype))
-    (sizes, last_levels), entries = np.hstack(segment_parts), np.hstack(entry_parts)
+    segments, entries = (np.empty((count, len(codes)), np.uint32) for count in (2, 3))
+    numbers = pair_numbers.astype(np.uint32, copy=False)
+    segment_count, entry_count = _encode_segments(numbers, codes, ranges, levels, segments, entries)
     return {
         "compact_levels": levels,
-        "compact_segment_sizes": sizes,
-        "compact_last_levels": last_levels.astype(np.uint8),
-        "compact_entry_numbers": entries[0],
-        "compact_entry_ranges": entries[1:].astype(np.uint8),
+        "compact_segment_sizes": segments[0, :segment_count].copy(),
+        "compact_last_levels": segments[1, :segment_count].astype(np.uint8),
+        "compact_entry_numbers": entries[0, :entry_count].astype(number_type),
+        "compact_entry_ranges": entries[1:, :entry_count].astype(np.uint8),
     }
+
+
+def encode_ranges(
+    read_cells: ReadCells, cell_count: int, number_type: DTypeLike, map_items: Callable[..., Iterable[Arrays]] = map
+) -> Arrays:
+    """Encode the cells one range at a time. `number_type` holds every pair number."""
+    ranges = list_ranges(cell_count, _CELLS_PER_CALL)
+    parts = list(map_items(lambda cells: _encode_range(*read_cells(cells), number_type), ranges))
+    return {name: np.concatenate([part[name] for part in parts], -1) for name in parts[0]}
+
+
+def encode_segments(pair_numbers: Array, codes: Array) -> Arrays:
+    return encode_ranges(lambda cells: (pair_numbers[cells], codes[cells]), len(codes), pair_numbers.dtype)
 
 
 @compile_borrowing
@@ -124,9 +136,10 @@ class SegmentReader:
 
 def erase_segment_cells(arrays: Arrays, is_erased: Array) -> Arrays:
     """Return what `encode_segments` would have, had the cells with `is_erased` had the pair number and the code 0."""
-    reader, parts = SegmentReader(arrays), []
-    for cells in list_ranges(len(is_erased), _CELLS_PER_CALL):
-        numbers, codes = reader.read_cells(cells)
-        is_kept = ~is_erased[cells]
-        parts.append(encode_segments(np.multiply(numbers, is_kept, numbers), np.multiply(codes, is_kept, codes)))
-    return {name: np.concatenate([part[name] for part in parts], -1, dtype=arrays[name].dtype) for name in parts[0]}
+    reader = SegmentReader(arrays)
+
+    def read_kept_cells(cells: slice) -> tuple[Array, Array]:
+        (numbers, codes), is_kept = reader.read_cells(cells), ~is_erased[cells]
+        return np.multiply(numbers, is_kept, numbers), np.multiply(codes, is_kept, codes)
+
+    return encode_ranges(read_kept_cells, len(is_erased), arrays["compact_entry_numbers"].dtype)

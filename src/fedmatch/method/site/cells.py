@@ -1,8 +1,7 @@
 """The cell-level result, in two passes over chunks of cells: their choices, and the confidence in those."""
 
-from collections.abc import Callable, Iterable
 from concurrent.futures import Executor
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,7 +11,7 @@ from fedmatch.lineages.reasons import MATCHED, NO_COUNTERPART
 from fedmatch.method.directions import CHOICE_DIMENSION_COUNT
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.populations import decode_populations
-from fedmatch.method.site.candidates import CandidateSearch
+from fedmatch.method.site.candidates import CANDIDATE_COUNT, CandidateSearch
 from fedmatch.method.site.choice import MEAN_WIDTH, Chooser
 from fedmatch.method.site.confidence import collect_evidence, judge_choices
 from fedmatch.method.site.dataset import CalledDataset, SiteDataset
@@ -21,6 +20,7 @@ from fedmatch.method.site.partners import build_partner_table
 from fedmatch.method.site.votes import Voter, measure_conflicts
 from fedmatch.numerics.embedding import split_metacells
 from fedmatch.numerics.kernels import allocate_aligned
+from fedmatch.numerics.segments import ReadCells
 from fedmatch.numerics.vectors import transform_rows
 
 _DISTANCE_SAMPLE_SIZE = 2000
@@ -37,36 +37,13 @@ class Part(NamedTuple):
     """Their permitted lineages, or zeros to ignore those."""
 
 
-class _Chunk(NamedTuple):
-    """Consecutive groups of the part, and the cells of the whole dataset from their first to their last."""
-
-    groups: Groups
-    metacells: slice
-    cells: slice
-
-
-class _ChunkChoices(NamedTuple):
-    candidate_rows: Array
-    choices: Array
-
-
-def _list_chunks(dataset: CalledDataset, part: Part) -> list[_Chunk]:
-    cell_offsets, is_kept = np.array(dataset.metacell_offsets, np.int64), part.reasons == MATCHED
-    cell_offsets[-1] -= dataset.empty_cell_count
-    bounds = np.column_stack([cell_offsets[:-1][is_kept], cell_offsets[1:][is_kept]])
+def _find_groups(dataset: CalledDataset, part: Part) -> Groups:
+    """Return all groups of `part`, with bounds in the cells of the whole `dataset`."""
+    offsets, is_kept = np.array(dataset.metacell_offsets, np.int64), part.reasons == MATCHED
+    offsets[-1] -= dataset.empty_cell_count
+    bounds = np.column_stack([offsets[:-1], offsets[1:]]).compress(is_kept, axis=0)
     keys = part.dataset.metacell_populations.astype(np.uint32) * (FULL_MASK + 1) + part.masks
-    offsets, chunks = find_group_offsets(keys, bounds), []
-    for groups in split_metacells(bounds[offsets[:-1], 0]):
-        start, stop = offsets[[groups.start, groups.stop]].tolist()
-        cells = slice(bounds[start, 0], bounds[stop - 1, 1])
-        chunk_groups = Groups(offsets[groups.start : groups.stop + 1] - start, bounds[start:stop] - cells.start, start)
-        chunks.append(_Chunk(chunk_groups, slice(start, stop), cells))
-    return chunks
-
-
-def _prefetch_rows(rows: Array) -> None:
-    """Load `rows` into the cache in order. A kernel visits them in the order of the graph, and would wait for each."""
-    rows.max()
+    return Groups(find_group_offsets(keys, bounds), bounds, 0)
 
 
 class CellChoices:
@@ -79,13 +56,17 @@ class CellChoices:
         self._executor = executor
         self._loadings = (final_state["loadings"] * final_state["weights"])[:, :CHOICE_DIMENSION_COUNT]
         self._table = build_partner_table(final_state, pair_metacells, len(part.masks))
-        self._chunks = _list_chunks(dataset, part)
+        self._groups = groups = _find_groups(dataset, part)
+        self._starts, self._stops = groups.bounds[groups.offsets[:-1], 0], groups.bounds[groups.offsets[1:] - 1, 1]
+        """Of each group's cells."""
+        self._candidate_rows = np.empty((len(self._starts), CANDIDATE_COUNT), np.uint32)
+        self._choices = np.empty(dataset.metacell_offsets[-1], np.uint16)
         self._means = allocate_aligned((len(self._table), MEAN_WIDTH), np.int16)
         """The mean direction of the partners that each meta-cell's cells have chosen."""
-        self._chunk_choices = self._choose_pairs()
+        self._choose_pairs()
 
-    def judge_cells(self, is_matched: Array) -> tuple[Array, Array]:
-        """Return each cell's pair number, 0 if it is unmatched, and its code.
+    def create_judge(self, is_matched: Array) -> ReadCells:
+        """Return a function of a range of cells that returns their pair numbers, 0 if unmatched, and their codes.
 
         `is_matched` says for each population of the part whether its cells may be matched.
         """
@@ -93,22 +74,18 @@ class CellChoices:
         masks, offsets = self._dataset.cell_lineage_masks, self._dataset.metacell_offsets
         if masks is None or not self._state["partner_lineages"].any():
             masks = np.zeros(0, np.uint16)
-        pair_numbers = np.zeros(offsets[-1], np.min_scalar_type(len(self._pair_metacells)))
-        reasons = self._part.reasons
-        codes = np.repeat(np.where(reasons == MATCHED, np.uint8(NO_COUNTERPART), reasons), np.diff(offsets))
+        reasons = np.where(self._part.reasons == MATCHED, np.uint8(NO_COUNTERPART), self._part.reasons)
+        firsts = np.flatnonzero(np.r_[True, reasons[1:] != reasons[:-1]])
+        run_reasons, run_offsets = reasons[firsts], np.append(offsets[firsts], offsets[-1])
 
-        def judge_chunk(chunk: _Chunk, choices: _ChunkChoices) -> None:
-            groups, metacells, cells = chunk
-            _prefetch_rows(self._means[metacells])
-            pair_numbers[cells] = judge_choices(
-                evidence, groups, self._part.dataset, *choices, masks[cells], codes[cells]
-            )
+        def judge_cells(cells: slice) -> tuple[Array, Array]:
+            codes = run_reasons.repeat(np.diff(np.minimum(np.maximum(run_offsets, cells.start), cells.stop)))
+            indices = slice(self._stops.searchsorted(cells.start, "right"), self._starts.searchsorted(cells.stop))
+            groups = self._groups.select_groups(indices, cells)
+            rows, choices = self._candidate_rows[indices], self._choices[cells]
+            return judge_choices(evidence, groups, self._part.dataset, rows, choices, masks[cells], codes), codes
 
-        self._map_items(judge_chunk, self._chunks, self._chunk_choices)
-        return pair_numbers, codes
-
-    def _map_items(self, function: Callable[..., Any], *items: Iterable[Any]) -> list[Any]:
-        return list(self._executor.map(function, *items) if self._executor else map(function, *items))
+        return judge_cells
 
     def _create_voter(self) -> Voter:
         state, components = self._state, self._part.dataset.metacell_components
@@ -129,23 +106,22 @@ class CellChoices:
             ]
         )
 
-    def _choose_pairs(self) -> list[_ChunkChoices]:
+    def _choose_pairs(self) -> None:
         graph, voter = self._part.dataset, self._create_voter()
         loadings = self._loadings * (1 + METHOD.metacell_weight)
         embedder = GroupEmbedder(graph.metacell_components, self._state["mean"], loadings)
         chooser = Chooser(self._loadings, self._sample_residuals(), self._dataset.component_deviations, self._table)
         search = CandidateSearch(graph.neighbors, self._table, self._pair_metacells, chooser.residual_variance)
 
-        def choose_chunk(chunk: _Chunk) -> _ChunkChoices:
-            groups, metacells, cells = chunk
+        def choose_chunk(indices: slice) -> None:
+            cells = slice(self._starts[indices.start], self._stops[indices.stop - 1])
+            groups, firsts = self._groups.select_groups(indices, cells), self._groups.offsets[indices]
             vectors, centers = embedder.embed_groups(groups)
-            firsts = groups.offsets[:-1] + groups.first_metacell
             biases = voter.compute_biases(centers, graph.metacell_populations[firsts], self._part.masks[firsts])
-            _prefetch_rows(self._table[metacells].view(np.int32))
             candidates = search.find_candidates(groups, vectors, centers, biases)
-            residuals = self._dataset.cell_residuals[cells]
-            choices = chooser.choose_pairs(groups, vectors, centers, candidates, residuals, self._means[metacells])
+            residuals, means = self._dataset.cell_residuals[cells], self._means[groups.metacells]
+            self._choices[cells] = chooser.choose_pairs(groups, vectors, centers, candidates, residuals, means)
+            self._candidate_rows[indices] = candidates.rows
             release_pages(residuals)
-            return _ChunkChoices(candidates.rows, choices)
 
-        return self._map_items(choose_chunk, self._chunks)
+        list((self._executor.map if self._executor else map)(choose_chunk, split_metacells(self._starts)))

@@ -20,7 +20,6 @@ from fedmatch.method.site.lanes import (
     DIRECTION_WORD_COUNT,
     Record,
     Scratch,
-    allocate_zeros,
     multiply_rows,
     pack_word,
 )
@@ -147,7 +146,7 @@ def judge_choices(
 
     `rows` are those of the groups' candidates. Empty `cell_masks` permit any lineage.
     """
-    pair_numbers, metacells = allocate_zeros(len(choices), np.uint32), slice(groups.first_metacell, None)
+    pair_numbers, metacells = np.zeros(len(choices), np.uint32), groups.metacells
     _judge_choices(
         _SCRATCH.records,
         *evidence,

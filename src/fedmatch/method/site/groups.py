@@ -37,13 +37,23 @@ _EMBEDDER_TYPE = np.dtype(
 
 
 class Groups(NamedTuple):
-    """Consecutive groups. The indices in `offsets` and `bounds` count from their first meta-cell and its first cell."""
+    """Consecutive groups. Its `offsets` count from the first of its meta-cells, and its `bounds` from a cell."""
 
     offsets: Array
     """The first meta-cell of each group, and the stop of the last."""
     bounds: Array
     """The start and the stop of each meta-cell's non-empty cells."""
     first_metacell: int
+
+    @property
+    def metacells(self) -> slice:
+        return slice(self.first_metacell, self.first_metacell + len(self.bounds))
+
+    def select_groups(self, groups: slice, cells: slice) -> "Groups":
+        """Return some `groups`, with their bounds clipped to `cells` and counted from there."""
+        offsets = self.offsets[groups.start : groups.stop + 1]
+        bounds = np.minimum(np.maximum(self.bounds[offsets[0] : offsets[-1]], cells.start), cells.stop)
+        return Groups(offsets - offsets[0], bounds - cells.start, self.first_metacell + int(offsets[0]))
 
 
 def find_group_offsets(keys: Array, bounds: Array) -> Array:
@@ -99,6 +109,6 @@ class GroupEmbedder:
     def embed_groups(self, groups: Groups) -> tuple[Array, Array]:
         """Return the vector of each meta-cell, and the mean vector of each group."""
         vectors, centers = np.empty(len(groups.bounds), VECTOR_TYPE), np.empty(len(groups.offsets) - 1, VECTOR_TYPE)
-        components = self._components[groups.first_metacell :]
+        components = self._components[groups.metacells]
         _embed_groups(self._scratch.records, components, self._mean, groups.offsets, vectors, centers)
         return vectors, centers

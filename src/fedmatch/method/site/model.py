@@ -18,7 +18,7 @@ from fedmatch.method.site.filters import find_confirmed_populations
 from fedmatch.method.site.lineages import LineageCalls, RunMasks
 from fedmatch.method.site.restriction import Restriction
 from fedmatch.method.site.rounds import FAILED_STATE, Message, RoundModel, Steps, finish_round
-from fedmatch.numerics.segments import encode_segments
+from fedmatch.numerics.segments import ReadCells, encode_ranges
 from fedmatch.protocol.spec import Side, Spec
 from fedmatch.protocol.versions import compute_spec_digest
 
@@ -88,7 +88,9 @@ class SiteModel:
         choices = CellChoices(self._dataset, part, rounds.get_pair_metacells(final_state), final_state, self._executor)
         pair_metacells = self.get_pair_metacells(final_state)
         sizes, populations = np.diff(self._dataset.metacell_offsets), _expand_populations(part)
-        return encode_segments(*self._judge_cells(choices, populations, final_state)) | {
+        judge_cells = self._create_judge(choices, populations, final_state)
+        cell_count, number_type = int(self._dataset.metacell_offsets[-1]), np.min_scalar_type(len(pair_metacells))
+        return encode_ranges(judge_cells, cell_count, number_type, self._executor.map if self._executor else map) | {
             "compact_code_scores": compute_code_scores(),
             "compact_metacell_sizes": sizes.astype(np.min_scalar_type(sizes.max())),
             "compact_pivot_count": final_state["pivot_count"],
@@ -99,17 +101,22 @@ class SiteModel:
             "embedding_metacell_weight": np.array([METHOD.metacell_weight], np.float32),
         }
 
-    def _judge_cells(self, choices: CellChoices, populations: Array, final_state: Arrays) -> tuple[Array, Array]:
-        """Return each cell's pair number and code under the run's filter. `populations` are those of the meta-cells."""
+    def _create_judge(self, choices: CellChoices, populations: Array, final_state: Arrays) -> ReadCells:
+        """Like `CellChoices.create_judge`, under the run's filter. `populations` are those of the meta-cells."""
         is_matched = final_state["support"] > 0
         if self._selection is None:
-            return choices.judge_cells(is_matched)
+            return choices.create_judge(is_matched)
         is_selected, dataset = self._selection.cells, self._dataset
         if not self._spec.selects_region(self._side):
             populations = np.repeat(populations, np.diff(dataset.metacell_offsets))
             is_matched |= find_confirmed_populations(dataset.cell_components, populations, is_selected, final_state)
-        pair_numbers, codes = choices.judge_cells(is_matched)
-        return pair_numbers * is_selected, np.where(is_selected, codes, np.uint8(FILTERED))
+        judge_cells = choices.create_judge(is_matched)
+
+        def judge_selected_cells(cells: slice) -> tuple[Array, Array]:
+            pair_numbers, codes = judge_cells(cells)
+            return pair_numbers * is_selected[cells], np.where(is_selected[cells], codes, np.uint8(FILTERED))
+
+        return judge_selected_cells
 
     @property
     def _calls(self) -> LineageCalls:
