@@ -88,6 +88,19 @@ def normalize_rows(values: Array) -> Array:
 
 
 @compile_inlined
+def prefetch_rows(matrix: Array, rows: Array) -> Any:
+    """Load `rows` of `matrix` into the cache. The caller must store the result, or LLVM removes the loads.
+
+    The loop is so short that the CPU overlaps many misses; a kernel that works on each row would wait for each.
+    """
+    total = matrix.dtype.type(0)
+    for column in range(0, matrix.shape[1], 64 // matrix.itemsize):
+        for index in range(len(rows)):
+            total = max(total, matrix[np.uint32(rows[index]), np.uint64(column)])
+    return total
+
+
+@compile_inlined
 def _get_four(values: Array, start: int, stride: Any) -> Any:
     first, second = values[np.uint64(start)], values[np.uint64(start + stride)]
     return first, second, values[np.uint64(start + 2 * stride)], values[np.uint64(start + 3 * stride)]

@@ -126,6 +126,20 @@ def _pool_neighbors(
 
 
 @compile_inlined
+def _load_pool(search: Record, count: int, table: Array, population_biases: Array) -> None:
+    """The lanes from `count` on repeat the first. The cache misses overlap, because the first loop is short."""
+    for lane in range(count, _POOL_SIZE):
+        search.pool[lane] = search.pool[0]
+    for lane in range(_POOL_SIZE):
+        partner = table[search.pool[lane]]
+        search.pool_factors[lane], search.biases[lane] = partner.factor, population_biases[partner.population]
+    for lane in range(_POOL_SIZE):
+        partner = table[search.pool[lane]]
+        for word in range(DIRECTION_WORD_COUNT):
+            search.pool_words[word, lane] = partner.words[word]
+
+
+@compile_inlined
 def _rank_pool(search: Record, vectors: Array) -> None:
     """Give each pair of the pool a key: how close its utility comes to the largest, for any of the `vectors`."""
     for lane in range(_POOL_SIZE):
@@ -167,12 +181,7 @@ def _find_candidates(
         count = _pool_neighbors(
             search, count, first_metacell + start, first_metacell + stop, neighbors, has_pair, is_visited
         )
-        for lane in range(_POOL_SIZE):
-            partner = table[search.pool[lane if lane < count else 0]]
-            for word in range(DIRECTION_WORD_COUNT):
-                search.pool_words[word, lane] = partner.words[word]
-            search.pool_factors[lane] = partner.factor
-            search.biases[lane] = population_biases[group, partner.population]
+        _load_pool(search, count, table, population_biases[group])
         _rank_pool(search, vectors[start:stop])
         key = np.int32(1 << 8)
         for index in range(CANDIDATE_COUNT):

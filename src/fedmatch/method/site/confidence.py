@@ -25,7 +25,7 @@ from fedmatch.method.site.lanes import (
 )
 from fedmatch.numerics.elementary import compute_sigmoid
 from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
-from fedmatch.numerics.vectors import freeze_array
+from fedmatch.numerics.vectors import freeze_array, prefetch_rows
 
 _MIN_LOGIT, _CODES_PER_LOGIT = -5, 32
 _FRACTION_BIT_COUNT = 20
@@ -36,6 +36,7 @@ _JUDGE_TYPE = np.dtype(
     [
         ("words", np.int32, (DIRECTION_WORD_COUNT, INDEX_LIMIT)),
         ("sums", np.int16, MEAN_WIDTH),
+        ("prefetched", np.int64),
         *((name, np.int32, INDEX_LIMIT) for name in ("query", "dots", "link_logits", "logits", "numbers", "masks")),
     ]
 )
@@ -88,10 +89,12 @@ def _average_neighbors(judge: Record, neighbors: Array, means: Array) -> None:
 def _load_candidates(judge: Record, table: Array, rows: Array, population_logits: Array) -> None:
     for index in range(CANDIDATE_COUNT):
         partner = table[rows[index]]
-        for word in range(DIRECTION_WORD_COUNT):
-            judge.words[word, index] = partner.words[word]
         judge.link_logits[index] = population_logits[partner.population]
         judge.numbers[index], judge.masks[index] = partner.pair_number, partner.lineage_mask
+    for index in range(CANDIDATE_COUNT):
+        partner = table[rows[index]]
+        for word in range(DIRECTION_WORD_COUNT):
+            judge.words[word, index] = partner.words[word]
 
 
 @compile_borrowing
@@ -114,6 +117,7 @@ def _judge_choices(
     judge = records[0]
     for group in range(len(rows)):
         population = populations[offsets[group]]
+        judge.prefetched = prefetch_rows(means, neighbors[offsets[group] : offsets[group + 1]].reshape(-1))
         _load_candidates(judge, table, rows[group], population_logits[population])
         min_choice = min_similarities[population] * INDEX_LIMIT
         for metacell in range(np.uint64(offsets[group]), np.uint64(offsets[group + 1])):

@@ -8,7 +8,7 @@ from fedmatch.arrays import Array
 from fedmatch.method.wire import UNIT_SCALE
 from fedmatch.numerics.embedding import DIMENSION_COUNT, TERM_COUNT, add_scores, normalize_scores, pad_loadings
 from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing
-from fedmatch.numerics.vectors import freeze_array
+from fedmatch.numerics.vectors import freeze_array, prefetch_rows
 
 _ROWS_PER_TILE = 64
 _MAX_SCORE = np.float32(np.iinfo(np.int16).max)
@@ -54,6 +54,7 @@ def _project_tile(projection: Projection, rows: Array) -> None:
 def _compute_scores(projection: Projection, rows: Array, output: Array) -> None:
     for start in range(0, len(rows), _ROWS_PER_TILE):
         stop = min(start + _ROWS_PER_TILE, len(rows))
+        projection.scores[0] = prefetch_rows(projection.components, rows[start:stop])
         _project_tile(projection, rows[start:stop])
         scores, target = projection.scores[: (stop - start) * DIMENSION_COUNT], output[start * DIMENSION_COUNT :]
         for index in range(len(scores)):
