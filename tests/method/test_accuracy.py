@@ -29,22 +29,32 @@ def test_sampled_rounds_match_common_and_rare_types(site_only_case, site_only_ru
     assert scores.rare_recall > 0.6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with this seed, a third of them have enough support")
 def test_site_only_cells_stay_unmatched(site_only_case, site_only_run):
     is_unmatched = get_matching(site_only_run, *site_only_case)[1] < 0
     assert is_unmatched[~np.isin(*site_only_case.labels)].mean() > 0.7
 
 
-def test_site_only_cells_stay_unmatched_on_average(site_only_case, spec):
-    """Populations are judged as a whole, so one run leaves 64%, 77% or 87% unmatched."""
+@pytest.fixture(scope="module")
+def unmatched_shares(site_only_case, spec):
+    """Of the site-only and the shared cells, by seed. Populations are judged as a whole, so the first has 3 levels."""
     is_shared, shares = np.isin(*site_only_case.labels), []
-    for seed in range(8):
+    for seed in range(16):
         parameters = msgspec.structs.replace(spec.parameters, seed=seed)
         run = run_in_process(*site_only_case.datasets, msgspec.structs.replace(spec, parameters=parameters))
         is_unmatched = get_matching(run, *site_only_case)[1] < 0
-        shares.append(is_unmatched[~is_shared].mean())
-        assert is_unmatched[is_shared].mean() < 0.05
-    assert np.mean(shares) > 0.75
+        shares.append((is_unmatched[~is_shared].mean(), is_unmatched[is_shared].mean()))
+    return np.array(shares).T
+
+
+def test_site_only_cells_stay_unmatched_on_average(unmatched_shares):
+    site_only, shared = unmatched_shares
+    assert site_only.mean() > 0.75
+    assert shared.max() < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with some seeds, a third of them have enough support")
+def test_site_only_cells_stay_unmatched_with_every_seed(unmatched_shares):
+    assert unmatched_shares[0].min() > 0.7
 
 
 def test_confident_cells_have_fewer_errors(site_only_case, site_only_run):

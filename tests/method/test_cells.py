@@ -22,7 +22,9 @@ PAIR_ARRAYS = ("partner_vectors", "partner_compactness", "partner_populations", 
 
 
 def get_final_state(run, side):
-    return run.states[side] | {"partner_vectors": decode_directions(run.states[side], "partner_")}
+    return run.states[side] | {
+        "partner_vectors": decode_directions(run.states[side], run.states[side]["partner_populations"])
+    }
 
 
 def find_exemplar_pairs(state, pair_metacells):

@@ -23,11 +23,11 @@ def test_new_models_resume_each_round_with_the_same_bytes(small_case, spec, smal
     assert all(encode_arrays(states[side]) == encode_arrays(small_run.states[side]) for side in SIDES)
 
 
-def test_a_run_has_twelve_steps_and_sends_few_bytes_for_each_row(small_case, spec, small_run):
-    assert small_run.step_count == 12
+def test_a_run_has_eleven_steps_and_sends_few_bytes_for_each_row(small_case, spec, small_run):
+    assert small_run.step_count == 11
     for side, dataset in zip(SIDES, small_case.datasets, strict=True):
-        sample_bytes = spec.parameters.sample_size * (220 + 8 * len(spec.links))
-        assert small_run.upload_bytes[side] < sample_bytes + 17 * dataset.metacell_count
+        sample_bytes = spec.parameters.sample_size * (220 + 5 * len(spec.links))
+        assert small_run.upload_bytes[side] < sample_bytes + 9 * dataset.metacell_count
 
 
 @pytest.mark.parametrize(("sample_size", "expected"), [(500, [500] * 8), (2800, [2000] * 4 + [2100] * 2 + [2800] * 2)])

@@ -1,9 +1,9 @@
-"""The meta-cells' unit vectors in the final round. Each is sent as a 4-bit difference from that of its population."""
+"""The meta-cells' unit vectors in the final round. Each is sent as a 2-bit difference from that of its population."""
 
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
-from fedmatch.method.packing import pack_rows, unpack_rows
+from fedmatch.method.packing import DIRECTION_CODE
 from fedmatch.method.wire import encode_values
 
 CHOICE_DIMENSION_COUNT = 24
@@ -17,14 +17,14 @@ def _get_centers(population_vectors: Array, populations: Array) -> Array:
 def encode_directions(vectors: Array, is_selected: Array, populations: Array, population_vectors: Array) -> Arrays:
     """Encode the int8 `vectors`. A row without `is_selected` has only zero bytes, and no other has a peak of 0."""
     centers = _get_centers(population_vectors, populations)
-    arrays = pack_rows("direction", np.subtract(vectors[:, :CHOICE_DIMENSION_COUNT], centers, dtype=np.int16))
+    arrays = DIRECTION_CODE.pack_rows(np.subtract(vectors[:, :CHOICE_DIMENSION_COUNT], centers, dtype=np.int16))
     arrays["direction_codes"][np.flatnonzero(~is_selected)] = 0
     return arrays | {"direction_peaks": np.maximum(arrays["direction_peaks"], 1) * is_selected}
 
 
-def decode_directions(arrays: Arrays, prefix: str = "") -> Array:
-    """Return the int8 vectors of a final summary or, with the `prefix` "partner_", of a final assignment or state."""
-    vectors = unpack_rows(arrays, f"{prefix}direction", CHOICE_DIMENSION_COUNT)
-    vectors += _get_centers(arrays["population_vectors"], arrays[f"{prefix}populations"])
-    vectors[np.flatnonzero(arrays[f"{prefix}direction_peaks"] == 0)] = 0
+def decode_directions(arrays: Arrays, populations: Array) -> Array:
+    """Return the int8 vectors of a final summary, or the partner's of a final state."""
+    vectors = DIRECTION_CODE.unpack_rows(arrays, len(populations), CHOICE_DIMENSION_COUNT)
+    vectors += _get_centers(arrays["population_vectors"], populations)
+    vectors[np.flatnonzero(arrays["direction_peaks"] == 0)] = 0
     return encode_values(vectors, 1, np.int8)

@@ -9,20 +9,20 @@ from fedmatch.errors import InputError
 from fedmatch.lineages.names import CALL_NAMES
 from fedmatch.method.directions import CHOICE_DIMENSION_COUNT
 from fedmatch.method.lineages import LineageHeader
-from fedmatch.method.packing import count_row_bytes
+from fedmatch.method.packing import DIRECTION_CODE, LINK_CODE, SCORE_CODE
 from fedmatch.numerics.embedding import DIMENSION_COUNT
 
 FINAL_ROUND_INDEX = 8
 """Earlier rounds match samples and only fit the model; this one matches every meta-cell."""
-EXCHANGE_ROUND_INDICES = (1, FINAL_ROUND_INDEX)
-"""These rounds begin with an exchange of scores. In the others, the previous assignment has brought the partner's."""
+EXCHANGE_ROUND_INDEX = 1
+"""This round begins with an exchange of scores. In later ones, the previous assignment has brought the partner's."""
 MAX_POPULATION_COUNT = 127
 
 
 class Field(NamedTuple):
     data_type: str
     shape: tuple[int | str, ...]
-    """A name stands for a length: "rows" and "populations" of meta-cells, or the run's "links"."""
+    """A name stands for a length: "rows", "groups" and "populations" of meta-cells, or "links" and "link bytes"."""
 
 
 Schema = dict[str, Field]
@@ -30,33 +30,37 @@ Schema = dict[str, Field]
 _SCORES: Schema = {"scores": Field("int8", ("rows", DIMENSION_COUNT))}
 _HEADER: Schema = {"lineage_header": Field("uint16", (len(LineageHeader._fields),))}
 _OVERLAP = _HEADER | {"lineage_counts": Field("int32", (5, len(CALL_NAMES)))}
-_LINEAGES: Schema = {"lineages": Field("uint16", ("rows",))}
-_SAMPLE = _LINEAGES | {"masses": Field("uint16", ("rows",)), "links": Field("int8", ("rows", "links"))}
+_SAMPLE: Schema = {"lineages": Field("uint16", ("rows",)), "masses": Field("uint16", ("rows",))}
 _FILTER: Schema = {"selection_digest": Field("uint8", (32,))}
 _POPULATIONS: Schema = {
     "population_shares": Field("int16", ("populations",)),
     "population_links": Field("int8", ("populations", "links")),
 }
-_FIRST_SUMMARY = _SAMPLE | _POPULATIONS | _OVERLAP
+_FIRST_SUMMARY = _SAMPLE | _POPULATIONS | _OVERLAP | {"links": Field("int8", ("rows", "links"))}
 _FIT: Schema = {
     "correlations": Field("int16", (DIMENSION_COUNT,)),
     "link_agreement": Field("int16", ("links",)),
 }
 _EARLY_SUMMARY = (_SAMPLE | _FIT) | {
-    "score_codes": Field("uint8", ("rows", count_row_bytes(DIMENSION_COUNT))),
+    "link_codes": Field("uint8", ("rows", "link bytes")),
+    "link_peaks": Field("uint8", ("rows",)),
+    "link_middles": Field("int8", ("rows",)),
+    "score_codes": Field("uint8", ("rows", SCORE_CODE.count_row_bytes(DIMENSION_COUNT))),
     "score_peaks": Field("uint8", ("rows",)),
     "weights": Field("int16", (DIMENSION_COUNT,)),
     "penalty": Field("int16", (DIMENSION_COUNT, DIMENSION_COUNT)),
 }
-_FINAL_SUMMARY = (_FIT | _POPULATIONS | _LINEAGES) | {
-    "direction_codes": Field("uint8", ("rows", count_row_bytes(CHOICE_DIMENSION_COUNT))),
+_FINAL_SUMMARY = (_FIT | _POPULATIONS) | {
+    "direction_codes": Field("uint8", ("rows", DIRECTION_CODE.count_row_bytes(CHOICE_DIMENSION_COUNT))),
     "direction_peaks": Field("uint8", ("rows",)),
     "population_signatures": Field("int8", ("populations", "links")),
     "population_vectors": Field("int8", ("populations", DIMENSION_COUNT)),
     "population_selection": Field("int8", ("populations",)),
     "is_region": Field("uint8", (1,)),
     "is_mixed": Field("uint8", (1,)),
-    "populations": Field("int8", ("rows",)),
+    "groups": Field("uint8", ("rows",)),
+    "group_populations": Field("int8", ("groups",)),
+    "group_lineages": Field("uint16", ("groups",)),
     "compactness": Field("int8", ("rows",)),
 }
 
@@ -68,7 +72,7 @@ def get_schemas(round_index: int) -> tuple[Schema, ...]:
     if round_index > FINAL_ROUND_INDEX:
         return ()
     summary = _FINAL_SUMMARY if round_index == FINAL_ROUND_INDEX else _EARLY_SUMMARY
-    return (_SCORES, summary) if round_index in EXCHANGE_ROUND_INDICES else (summary,)
+    return (_SCORES, summary) if round_index == EXCHANGE_ROUND_INDEX else (summary,)
 
 
 def create_empty_summary(link_count: int) -> Arrays:
@@ -92,7 +96,7 @@ def check_message(
         schema = schema | _FILTER
     if arrays.keys() != schema.keys():
         raise InputError(f"the message has the arrays {sorted(arrays)}; expected {sorted(schema)}")
-    lengths: dict[int | str, int] = {"links": link_count}
+    lengths: dict[int | str, int] = {"links": link_count, "link bytes": LINK_CODE.count_row_bytes(link_count)}
     for name, (data_type, shape) in schema.items():
         array = arrays[name]
         expected = tuple(
@@ -103,6 +107,8 @@ def check_message(
             raise InputError(
                 f"array {name!r} is {array.dtype}{list(array.shape)}; expected {data_type}{list(shape)} with {lengths}"
             )
-    for dimension, limit in (("rows", metacell_count), ("populations", min(metacell_count, MAX_POPULATION_COUNT))):
+    population_limit = min(metacell_count, MAX_POPULATION_COUNT)
+    limits = {"rows": metacell_count, "populations": population_limit, "groups": 2 * population_limit}
+    for dimension, limit in limits.items():
         if not 0 < lengths.get(dimension, 1) <= limit:
             raise InputError(f"the message has {lengths[dimension]} {dimension}; expected 1 to {limit}")

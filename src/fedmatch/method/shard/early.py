@@ -10,9 +10,9 @@ from fedmatch.lineages.names import FULL_MASK, unpack_masks
 from fedmatch.method.alignment import align_scores
 from fedmatch.method.lineages import get_masks
 from fedmatch.method.links import compute_first_directions, compute_weighted_directions, select_links
-from fedmatch.method.packing import unpack_rows
+from fedmatch.method.packing import SCORE_CODE, unpack_links
 from fedmatch.method.parameters import METHOD
-from fedmatch.method.schema import EXCHANGE_ROUND_INDICES, FINAL_ROUND_INDEX
+from fedmatch.method.schema import FINAL_ROUND_INDEX
 from fedmatch.method.shard.coupling import Sample, couple_samples
 from fedmatch.method.shard.matching import Matching, Metrics, decode_both
 from fedmatch.method.wire import (
@@ -93,13 +93,16 @@ def _forward_scores(summaries: list[Arrays], paired_scores: list[Array], assignm
     """Add the partner's aligned scores to each side's assignment. The site fits its next loadings to them."""
     rotations, correlations = align_scores(paired_scores, decode_both(summaries, "penalty", FRACTION_SCALE))
     for assignment, scores, rotation in zip(assignments[::-1], paired_scores, rotations, strict=True):
-        assignment["partner_scores"] = encode_scores(transform_rows(scores, rotation))
+        assignment |= SCORE_CODE.pack_rows(encode_scores(transform_rows(scores, rotation)))
         assignment["correlations"] = encode_values(correlations, FRACTION_SCALE, np.int16)
 
 
 def match_samples(summaries: list[Arrays], parameters: Parameters, round_index: int) -> Matching:
-    links = decode_both(summaries, "links", LINK_SCALE)
-    scores = [unpack_rows(summary, "score", DIMENSION_COUNT) / SCORE_SCALE for summary in summaries if round_index]
+    if round_index:
+        links = [unpack_links(summary, len(summary["link_agreement"])) / LINK_SCALE for summary in summaries]
+        scores = [SCORE_CODE.unpack_rows(summary, None, DIMENSION_COUNT) / SCORE_SCALE for summary in summaries]
+    else:
+        links, scores = decode_both(summaries, "links", LINK_SCALE), []
     vectors = _compute_vectors(summaries, links, scores, round_index)
     samples = [Sample(values, summary["masses"]) for values, summary in zip(vectors, summaries, strict=True)]
     rows, mean_gap = couple_samples(samples, parameters, round_index)
@@ -125,9 +128,9 @@ def match_samples(summaries: list[Arrays], parameters: Parameters, round_index: 
         }
         for own in range(2)
     ]
-    if round_index + 1 in EXCHANGE_ROUND_INDICES:
+    if round_index == 0:
         for assignment, pivots in zip(assignments, pair_pivots[::-1], strict=True):
             assignment["partner_pivots"] = encode_indices(pivots, len(pivots))
-    if round_index and pivot_count:
+    elif pivot_count:
         _forward_scores(summaries, select_pairs(scores), assignments)
     return Matching(assignments, pivot_count, pivot_count, metrics)

@@ -8,7 +8,6 @@ from fedmatch.arrays import Array, Arrays
 from fedmatch.assignment.dense import find_best_dots
 from fedmatch.assignment.products import DIMENSION, compute_dot
 from fedmatch.assignment.solver import UNIT, VECTOR_NORM, Assignment, solve_assignment
-from fedmatch.errors import InputError
 from fedmatch.lineages.overlap import Overlap
 from fedmatch.method.directions import decode_directions
 from fedmatch.method.parameters import METHOD
@@ -21,6 +20,7 @@ from fedmatch.method.populations import (
     find_doubtful_support,
     find_selected_partners,
 )
+from fedmatch.method.row_groups import decode_groups, encode_groups
 from fedmatch.method.shard.matching import Matching, Metrics
 from fedmatch.method.shard.selection import measure_offers
 from fedmatch.method.shard.swaps import find_swapped_lineages
@@ -65,12 +65,14 @@ def _measure_doubt(support: Array, is_matched: Array, limit: float) -> float:
     return compute_mean(is_matched * compute_sigmoid((np.float32(limit) - support) / _DOUBT_WIDTH))
 
 
+def _expand_groups(summary: Arrays) -> Arrays:
+    populations, lineages = decode_groups(summary, len(summary["population_shares"]), len(summary["groups"]))
+    return summary | {"populations": populations, "lineages": lineages}
+
+
 def _decode_summary(summary: Arrays, link_count: int) -> tuple[Populations, Array]:
     """Return a site's populations, with the offers of its filter, and the vectors of its meta-cells."""
-    populations, indices = decode_populations(summary, link_count), summary["populations"]
-    if not 0 <= indices.min() <= indices.max() < len(populations.shares):
-        raise InputError(f"the received array 'populations' has a value outside range({len(populations.shares)})")
-    vectors = decode_directions(summary)
+    populations, vectors = decode_populations(summary, link_count), decode_directions(summary, summary["populations"])
     return populations._replace(selection=measure_offers(summary, populations)), vectors
 
 
@@ -95,6 +97,7 @@ def _describe_populations(own: Populations, partner: Populations, agreement: Arr
 
 
 def match_all_metacells(summaries: list[Arrays], overlap: Overlap) -> Matching:
+    summaries = [_expand_groups(summary) for summary in summaries]
     agreement = decode_values(summaries[0]["link_agreement"], FRACTION_SCALE)
     populations, directions = zip(*(_decode_summary(summary, len(agreement)) for summary in summaries), strict=True)
     metrics: Metrics = {
@@ -138,8 +141,12 @@ def match_all_metacells(summaries: list[Arrays], overlap: Overlap) -> Matching:
             "pivot_count": np.array([pivot_count], np.int32),
             "support": encode_values(supports[own_index] * is_matched[own_index], FRACTION_SCALE, np.int16),
         }
-        for name in ("direction_codes", "direction_peaks", "compactness", "populations", "lineages"):
-            arrays[f"partner_{name}"] = summaries[partner_index][name].take(slots[partner_index], axis=0)
+        rows = {
+            name: summaries[partner_index][name].take(slots[partner_index], axis=0)
+            for name in ("direction_codes", "direction_peaks", "compactness", "populations", "lineages")
+        }
+        arrays |= encode_groups(rows.pop("populations"), rows.pop("lineages"))
+        arrays |= {"partner_compactness": rows.pop("compactness")} | rows
         # The site learns nothing about the partner's populations that have no counterpart.
         is_known = supports[partner_index] >= METHOD.min_support
         known = Populations(*((values.T * is_known).T for values in populations[partner_index]))

@@ -18,6 +18,7 @@ from fedmatch.method.site.filters import find_confirmed_populations
 from fedmatch.method.site.lineages import LineageCalls, RunMasks
 from fedmatch.method.site.restriction import Restriction
 from fedmatch.method.site.rounds import FAILED_STATE, Message, RoundModel, Steps, finish_round
+from fedmatch.method.wire import get_array
 from fedmatch.numerics.segments import ReadCells, encode_ranges
 from fedmatch.protocol.spec import Side, Spec
 from fedmatch.protocol.versions import compute_spec_digest
@@ -84,7 +85,8 @@ class SiteModel:
         """Return what the site stores of a succeeded run, in the compact encoding of `fedmatch.results.encoding`."""
         rounds = self._get_rounds(decode_header(final_state))
         part = Part(rounds.restriction.create_graph(), rounds.restriction.reasons, rounds.masks.permitted)
-        final_state = final_state | {"partner_vectors": decode_directions(final_state, "partner_")}
+        partner_populations = get_array(final_state, "partner_populations", np.int8, None)
+        final_state = final_state | {"partner_vectors": decode_directions(final_state, partner_populations)}
         choices = CellChoices(self._dataset, part, rounds.get_pair_metacells(final_state), final_state, self._executor)
         pair_metacells = self.get_pair_metacells(final_state)
         sizes, populations = np.diff(self._dataset.metacell_offsets), _expand_populations(part)

@@ -9,8 +9,7 @@ from fedmatch.arrays import Array, Arrays
 from fedmatch.errors import InputError
 from fedmatch.method.alignment import align_scores
 from fedmatch.method.directions import CHOICE_DIMENSION_COUNT, encode_directions
-from fedmatch.method.lineages import get_masks
-from fedmatch.method.packing import get_packed_rows, pack_rows
+from fedmatch.method.packing import DIRECTION_CODE, SCORE_CODE, pack_links
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.populations import (
     Populations,
@@ -21,7 +20,8 @@ from fedmatch.method.populations import (
     find_selected_partners,
     measure_similarity,
 )
-from fedmatch.method.schema import EXCHANGE_ROUND_INDICES, FINAL_ROUND_INDEX
+from fedmatch.method.row_groups import decode_groups, encode_groups
+from fedmatch.method.schema import EXCHANGE_ROUND_INDEX, FINAL_ROUND_INDEX
 from fedmatch.method.site.compactness import estimate_compactness
 from fedmatch.method.site.dataset import CalledDataset
 from fedmatch.method.site.frame import Frame, standardize_links
@@ -89,7 +89,7 @@ class RoundModel:
         self._frame: Frame | None = None
 
     def run_round(self, round_index: int, state: Arrays) -> Steps:
-        if round_index in EXCHANGE_ROUND_INDICES:
+        if round_index == EXCHANGE_ROUND_INDEX:
             state = state | (yield from self._exchange_scores(state))
         if round_index < FINAL_ROUND_INDEX:
             return (yield from self._match_sample(round_index, state))
@@ -111,23 +111,15 @@ class RoundModel:
         return Block(self._dataset.smoothed_components.take(metacells, axis=0), pairs["pair_pivots"])
 
     def _exchange_scores(self, state: Arrays) -> Steps:
-        """Align the loadings with the partner's on the pairs of `state`, and return the model.
-
-        The summary of round 0 has no scores, so round 1 starts from the leading components and also fits the loadings.
-        """
+        """Fit the first model to the pairs of round 0, whose summary has no scores, from the leading components."""
         block, partner_pivots = self._create_block(state), state["partner_pivots"]
-        is_fitted = "loadings" in state
-        loadings = state["loadings"] if is_fitted else block.create_first_loadings(DIMENSION_COUNT)
-        own_scores = block.encode_scores(loadings)
+        own_scores = block.encode_scores(block.create_first_loadings(DIMENSION_COUNT))
         received = yield Message({"scores": own_scores}, False)
         partner_scores = get_array(received, "scores", np.int8, int(partner_pivots.max()) + 1, DIMENSION_COUNT)
         own_index, scores = SIDES.index(self._side), [partner_scores[partner_pivots]]
         scores.insert(own_index, own_scores[state["pair_pivots"]])
         rotations, correlations = align_scores(scores)
-        if is_fitted:
-            loadings = transform_rows(loadings, rotations[own_index])
-        else:
-            loadings = block.fit_loadings(transform_rows(scores[1 - own_index], rotations[1 - own_index]))
+        loadings = block.fit_loadings(transform_rows(scores[1 - own_index], rotations[1 - own_index]))
         return block.create_model(loadings, encode_values(correlations, FRACTION_SCALE, np.int16))
 
     def _summarize_first_sample(self, slots: Array) -> Arrays:
@@ -145,8 +137,8 @@ class RoundModel:
             self._dataset.smoothed_components, state["mean"], SCORE_SCALE * state["loadings"]
         )
         return {
-            "links": encode_values(links, LINK_SCALE, np.int8),
-            **pack_rows("score", compute_scores(projection, self._get_metacells(slots))),
+            **pack_links(encode_values(links, LINK_SCALE, np.int8)),
+            **SCORE_CODE.pack_rows(compute_scores(projection, self._get_metacells(slots))),
             **{name: state[name] for name in ("correlations", "link_agreement", "penalty")},
             "weights": encode_block(state["weights"], np.int16),
         }
@@ -172,12 +164,10 @@ class RoundModel:
         state["link_agreement"] = get_array(assignment, "link_agreement", np.int16, len(self._spec.links))
         if round_index:
             block = self._create_block(pairs)
-            loadings = block.fit_loadings(get_array(assignment, "partner_scores", np.int8, pair_count, DIMENSION_COUNT))
+            loadings = block.fit_loadings(SCORE_CODE.unpack_rows(assignment, pair_count, DIMENSION_COUNT))
             correlations = get_indices(assignment, "correlations", FRACTION_SCALE + 1, DIMENSION_COUNT, np.int16)
-            state |= block.create_model(loadings, correlations)
-        if round_index + 1 in EXCHANGE_ROUND_INDICES:
-            state |= pairs | {"partner_pivots": get_indices(assignment, "partner_pivots", pair_count, pair_count)}
-        return state
+            return state | block.create_model(loadings, correlations)
+        return state | pairs | {"partner_pivots": get_indices(assignment, "partner_pivots", pair_count, pair_count)}
 
     def _summarize_all(self, state: Arrays) -> tuple[Arrays, Populations]:
         """Return the final summary, and all populations, of which it holds the shared ones."""
@@ -195,17 +185,17 @@ class RoundModel:
             selection=structure.average_populations(self._is_selected[:, None])[:, 0],
         )
         shared_populations = populations.select_rows(slice(structure.shared_population_count))
+        row_populations = structure.populations[order]
         summary = encode_populations(shared_populations) | {
             "is_region": np.array([self._spec.selects_region(self._side)], np.uint8),
             "is_mixed": np.array([bool(self._dataset.lineages and self._dataset.lineages.is_mixed)], np.uint8),
             "compactness": encode_values(compactness, UNIT_SCALE, np.int8)[order],
-            "lineages": self.masks.offered[order],
-            "populations": structure.populations[order].astype(np.int8),
+            **encode_groups(row_populations, self.masks.offered[order]),
             "correlations": state["correlations"],
             "link_agreement": state["link_agreement"],
         }
         directions = encode_directions(
-            vectors.take(order, axis=0), self._is_selected[order], summary["populations"], summary["population_vectors"]
+            vectors.take(order, axis=0), self._is_selected[order], row_populations, summary["population_vectors"]
         )
         return summary | directions, populations
 
@@ -228,16 +218,15 @@ class RoundModel:
             # A filter can select cells of a lineage but none of its meta-cells. They would choose another lineage.
             is_offered = (populations.selection > 0) & (support > 0)
             support *= (compute_lineage_kernel(populations) * is_offered).max(axis=1) > 0.5
+        partner_populations, partner_lineages = decode_groups(assignment, len(partner.shares), len(slots))
         return encode_populations(partner) | {
             **{name: state[name] for name in ("mean", "loadings", "weights")},
-            **get_packed_rows(assignment, "partner_direction", len(slots), CHOICE_DIMENSION_COUNT),
+            **DIRECTION_CODE.get_arrays(assignment, len(slots), CHOICE_DIMENSION_COUNT),
             "slots": slots,
             "pivot_count": get_indices(assignment, "pivot_count", len(slots) + 1, 1, np.int32),
             "partner_compactness": get_array(assignment, "partner_compactness", np.int8, len(slots)),
-            "partner_lineages": get_masks(assignment, "partner_lineages", len(slots)),
-            "partner_populations": get_indices(
-                assignment, "partner_populations", len(partner.shares), len(slots), np.int8
-            ),
+            "partner_lineages": partner_lineages,
+            "partner_populations": partner_populations,
             "support": support,
             "link_similarities": compare_links(populations, partner, agreement),
         }
