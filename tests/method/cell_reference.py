@@ -62,6 +62,7 @@ class Comparison(NamedTuple):
     utilities: np.ndarray
     """A cell chooses the candidate with the largest. They are in units of the cosine."""
     is_candidate: np.ndarray
+    """A candidate, or within the rounding of the last one."""
     is_certain: np.ndarray
     """A candidate, whatever the rounding."""
     is_pooled: np.ndarray
@@ -100,9 +101,8 @@ def compare_cells(dataset, state, pair_metacells, exemplars, masks, group_offset
         pool = list_pool(members, exemplars[ranks[members[0], -EXEMPLAR_COUNT:]], dataset.neighbors, metacell_pairs)
         utilities = vectors[members] / typical_lengths[members] @ partners[pool].T + biases[np.ix_(members, pool)]
         gaps = (utilities.max(axis=1, keepdims=True) - utilities).min(axis=0)
-        is_pooled[np.ix_(members, pool)] = is_candidate[np.ix_(members, pool[np.argsort(gaps)[:CANDIDATE_COUNT]])] = (
-            True
-        )
+        is_pooled[np.ix_(members, pool)] = True
+        is_candidate[np.ix_(members, pool)] = gaps < np.sort(gaps)[:CANDIDATE_COUNT][-1] + 0.002
         is_certain[np.ix_(members, pool)] = gaps < np.sort(np.append(gaps, np.inf))[: CANDIDATE_COUNT + 1][-1] - 0.005
     cells = decode_residuals(dataset.cell_residuals, dataset.component_deviations) @ loadings + vectors[metacells]
     dots = cells @ partners.T

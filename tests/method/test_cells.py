@@ -48,7 +48,7 @@ def check_cells(dataset, state, pair_metacells, masks):
     offsets = groups.find_group_offsets(dataset.metacell_populations + 256 * masks.astype(int), bounds)
     expected = compare_cells(dataset, state, pair_metacells, find_exemplar_pairs(state, pair_metacells), masks, offsets)
     losses = np.where(expected.is_certain, expected.utilities, -np.inf).max(axis=1) - expected.utilities[cells, pairs]
-    assert expected.is_candidate[cells, pairs].mean() > 0.99  # Rounding can exchange the last candidate.
+    assert expected.is_candidate[cells, pairs].mean() > 0.995  # Rounding can exchange the pool's last exemplar.
     assert np.mean(losses <= 0) > 0.85
     assert np.quantile(losses, 0.995) < 0.01
     similarities = expected.similarities[cells, pairs]
