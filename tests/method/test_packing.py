@@ -8,13 +8,13 @@ from fedmatch.method.packing import MAX_PEAK, SCORE_CODE, RowCode, pack_links, u
 from fedmatch.method.row_groups import decode_groups, encode_groups
 
 
-@pytest.mark.parametrize(("level_count", "bit_count"), [(4, 2), (15, 4), (16, 4)])
+@pytest.mark.parametrize("level_count", [15, 16])
 @pytest.mark.parametrize("column_count", [1, 2, 7, 24, 32])
-def test_packed_rows_are_within_half_a_step(column_count, level_count, bit_count):
+def test_packed_rows_are_within_half_a_step(column_count, level_count):
     peaks, code = np.arange(MAX_PEAK + 1)[:, None], RowCode("score", level_count)
     values = np.random.default_rng(0).integers(-peaks, peaks + 1, (len(peaks), column_count))
     arrays = code.pack_rows(values)
-    assert arrays["score_codes"].nbytes == len(values) * np.ceil(column_count * bit_count / 8)
+    assert arrays["score_codes"].nbytes == len(values) * np.ceil(column_count / 2)
     decoded = code.unpack_rows(arrays, len(values), column_count)
     assert (np.abs(decoded - values) <= np.abs(values).max(axis=1, keepdims=True) / (level_count - 0.001)).all()
     assert level_count % 2 == 0 or not decoded[values == 0].any()
@@ -52,6 +52,16 @@ def test_directions_are_accurate_and_unselected_rows_hold_no_data():
     decoded = decode_directions(arrays | {"population_vectors": centers}, populations)
     assert not decoded[~is_selected].any()
     assert np.abs(decoded - vectors[:, :24])[is_selected].max() == 20 / 4
+
+
+def test_directions_are_within_half_a_step_for_any_peak():
+    random, peaks = np.random.default_rng(0), np.arange(1, 128)[:, None]
+    vectors, populations = random.integers(-peaks, peaks + 1, (127, 32)).astype(np.int8), np.zeros(127, np.int8)
+    centers = {"population_vectors": np.zeros((1, 32), np.int8)}
+    arrays = encode_directions(vectors, np.ones(127, bool), populations, *centers.values())
+    assert arrays["direction_codes"].nbytes == 127 * 6
+    errors = decode_directions(arrays | centers, populations) - vectors[:, :24].astype(int)
+    assert (np.abs(errors) <= np.abs(vectors[:, :24]).max(axis=1, keepdims=True) / 4 + 0.5).all()
 
 
 def test_groups_restore_two_masks_for_each_of_127_populations_from_one_byte():

@@ -1,6 +1,6 @@
-"""Rows of values with a few bits each. A row's levels divide the range from minus to plus its peak evenly.
+"""Rows of 4-bit values. A row's levels divide the range from minus to plus its peak evenly.
 
-In a row of `n` bytes, byte `i` holds the columns `i`, `n + i` and so on, from its lowest bits.
+In a row of `n` bytes, byte `i` holds column `i` in its lower half and column `n + i` in its upper half.
 """
 
 from typing import NamedTuple
@@ -16,8 +16,8 @@ MAX_PEAK = 255
 
 
 @compile_borrowing
-def _pack_rows(values: Array, bit_count: int, level_count: int, levels: Array, codes: Array, peaks: Array) -> None:
-    middle, byte_count = np.float32(level_count / 2), codes.shape[1]
+def _pack_rows(values: Array, level_count: int, levels: Array, codes: Array, peaks: Array) -> None:
+    middle, upper_levels = np.float32(level_count / 2), levels[codes.shape[1] :]
     for row in range(len(values)):
         peak = np.int32(0)
         for column in range(values.shape[1]):
@@ -27,22 +27,24 @@ def _pack_rows(values: Array, bit_count: int, level_count: int, levels: Array, c
         for column in range(values.shape[1]):
             level = np.int32(np.float32(values[row, column]) * scale + middle)
             levels[column] = min(level, np.int32(level_count - 1))
-        for part in range(8 // bit_count):
-            part_levels = levels[part * byte_count :]
-            for column in range(byte_count):
-                codes[row, column] |= part_levels[column] << part * bit_count
+        for column in range(codes.shape[1]):
+            codes[row, column] = levels[column] | upper_levels[column] << 4
 
 
 @compile_borrowing
-def _unpack_rows(codes: Array, peaks: Array, bit_count: int, level_count: int, values: Array) -> None:
-    middle, mask, byte_count = np.float32(level_count / 2), (1 << bit_count) - 1, codes.shape[1]
+def _unpack_rows(codes: Array, peaks: Array, level_count: int, values: Array) -> None:
+    middle = np.float32(level_count / 2)
     for row in range(len(codes)):
-        step = np.float32(peaks[row]) / middle
-        for part in range(8 // bit_count):
-            part_values = values[row, part * byte_count :]
-            for column in range(byte_count):
-                level = np.int32(codes[row, column] >> part * bit_count & mask)
-                part_values[column] = (np.float32(level) - (middle - np.float32(0.5))) * step
+        step, lower, upper = np.float32(peaks[row]) / middle, values[row], values[row, codes.shape[1] :]
+        for column in range(codes.shape[1]):
+            lower[column] = (np.float32(np.int32(codes[row, column] & 15)) - (middle - np.float32(0.5))) * step
+            upper[column] = (np.float32(np.int32(codes[row, column] >> 4)) - (middle - np.float32(0.5))) * step
+
+
+def get_packed_rows(arrays: Arrays, name: str, row_count: int | None, byte_count: int) -> Arrays:
+    """Return the received arrays `NAME_codes` and `NAME_peaks` after checking their types and shapes."""
+    codes = get_array(arrays, f"{name}_codes", np.uint8, row_count, byte_count)
+    return {f"{name}_codes": codes, f"{name}_peaks": get_array(arrays, f"{name}_peaks", np.uint8, len(codes))}
 
 
 class RowCode(NamedTuple):
@@ -52,39 +54,28 @@ class RowCode(NamedTuple):
     level_count: int
     """At most 16. An odd count keeps zeros exact."""
 
-    @property
-    def bit_count(self) -> int:
-        return 2 if self.level_count <= 4 else 4
-
     def count_row_bytes(self, column_count: int) -> int:
-        return -(-column_count * self.bit_count // 8)
+        return -(-column_count // 2)
 
     def pack_rows(self, values: Array) -> Arrays:
         """Encode the int16 `values`. A row above `MAX_PEAK` is scaled down."""
         byte_count = self.count_row_bytes(values.shape[1])
-        codes, peaks = np.zeros((len(values), byte_count), np.uint8), np.empty(len(values), np.uint8)
-        levels = np.zeros(8 // self.bit_count * byte_count, np.int32)
-        _pack_rows(freeze_array(values, np.int16), self.bit_count, self.level_count, levels, codes, peaks)
-        return {f"{self.name}_codes": codes, f"{self.name}_peaks": peaks}
-
-    def get_arrays(self, arrays: Arrays, row_count: int | None, column_count: int) -> Arrays:
-        """Return the two received arrays after checking their types and shapes."""
-        codes = get_array(arrays, f"{self.name}_codes", np.uint8, row_count, self.count_row_bytes(column_count))
-        peaks = get_array(arrays, f"{self.name}_peaks", np.uint8, len(codes))
+        codes, peaks = np.empty((len(values), byte_count), np.uint8), np.empty(len(values), np.uint8)
+        levels = np.zeros(2 * byte_count, np.int32)
+        _pack_rows(freeze_array(values, np.int16), self.level_count, levels, codes, peaks)
         return {f"{self.name}_codes": codes, f"{self.name}_peaks": peaks}
 
     def unpack_rows(self, arrays: Arrays, row_count: int | None, column_count: int) -> Array:
         """Return the float32 rows."""
-        codes, peaks = self.get_arrays(arrays, row_count, column_count).values()
-        values = np.empty((len(codes), 8 // self.bit_count * codes.shape[1]), np.float32)
-        _unpack_rows(codes, peaks, self.bit_count, self.level_count, values)
+        codes, peaks = get_packed_rows(arrays, self.name, row_count, self.count_row_bytes(column_count)).values()
+        values = np.empty((len(codes), 2 * codes.shape[1]), np.float32)
+        _unpack_rows(codes, peaks, self.level_count, values)
         return np.ascontiguousarray(values[:, :column_count])
 
 
 # journal/wire-precision.md has the accuracy with other numbers of bits.
 SCORE_CODE = RowCode("score", 15)
 LINK_CODE = RowCode("link", 16)
-DIRECTION_CODE = RowCode("direction", 4)
 
 
 def pack_links(links: Array) -> Arrays:

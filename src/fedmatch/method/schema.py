@@ -7,9 +7,9 @@ import numpy as np
 from fedmatch.arrays import Arrays
 from fedmatch.errors import InputError
 from fedmatch.lineages.names import CALL_NAMES
-from fedmatch.method.directions import CHOICE_DIMENSION_COUNT
+from fedmatch.method.directions import DIRECTION_BYTE_COUNT
 from fedmatch.method.lineages import LineageHeader
-from fedmatch.method.packing import DIRECTION_CODE, LINK_CODE, SCORE_CODE
+from fedmatch.method.packing import LINK_CODE, SCORE_CODE
 from fedmatch.numerics.embedding import DIMENSION_COUNT
 
 FINAL_ROUND_INDEX = 8
@@ -51,7 +51,7 @@ _EARLY_SUMMARY = (_SAMPLE | _FIT) | {
     "penalty": Field("int16", (DIMENSION_COUNT, DIMENSION_COUNT)),
 }
 _FINAL_SUMMARY = (_FIT | _POPULATIONS) | {
-    "direction_codes": Field("uint8", ("rows", DIRECTION_CODE.count_row_bytes(CHOICE_DIMENSION_COUNT))),
+    "direction_codes": Field("uint8", ("rows", DIRECTION_BYTE_COUNT)),
     "direction_peaks": Field("uint8", ("rows",)),
     "population_signatures": Field("int8", ("populations", "links")),
     "population_vectors": Field("int8", ("populations", DIMENSION_COUNT)),

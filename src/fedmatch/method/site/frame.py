@@ -66,7 +66,7 @@ class Frame:
         self._population_indices = restriction.population_indices
         self._sample_size = spec.parameters.sample_size or len(slot_order)
         rows = slot_order[: _FRAME_FACTOR * self._sample_size]
-        self._metacells, self._masses = restriction.metacells[rows], restriction.compute_masses(rows)
+        self._metacells, self._masses = restriction.metacells.take(rows), restriction.compute_masses(rows)
         feature_indices = {name: index for index, name in enumerate(dataset.linkable_features)}
         features = [[feature_indices[name] for name in link.get_features(dataset.side)] for link in spec.links]
         chunks = (features[start : start + _LINKS_PER_CHUNK] for start in range(0, len(features), _LINKS_PER_CHUNK))

@@ -87,8 +87,9 @@ class SiteModel:
         part = Part(rounds.restriction.create_graph(), rounds.restriction.reasons, rounds.masks.permitted)
         partner_populations = get_array(final_state, "partner_populations", np.int8, None)
         final_state = final_state | {"partner_vectors": decode_directions(final_state, partner_populations)}
-        choices = CellChoices(self._dataset, part, rounds.get_pair_metacells(final_state), final_state, self._executor)
-        pair_metacells = self.get_pair_metacells(final_state)
+        part_metacells = rounds.get_pair_metacells(final_state)
+        choices = CellChoices(self._dataset, part, part_metacells, final_state, self._executor)
+        pair_metacells = rounds.restriction.metacells.take(part_metacells)
         sizes, populations = np.diff(self._dataset.metacell_offsets), _expand_populations(part)
         judge_cells = self._create_judge(choices, populations, final_state)
         cell_count, number_type = int(self._dataset.metacell_offsets[-1]), np.min_scalar_type(len(pair_metacells))

@@ -46,9 +46,10 @@ def _fill_table(vectors: Array, columns: Array, pair_metacells: Array, table: Ar
 
 
 def _compute_factors(final_state: Arrays) -> Array:
-    """Return the factor, from 0 to 1, of the similarities with each pair's partner."""
-    compactness = decode_values(final_state["partner_compactness"], UNIT_SCALE)
-    return compute_power(compactness, METHOD.compactness_exponent)
+    """Return the integer factor of the similarities with each pair's partner."""
+    levels = decode_values(np.arange(256).astype(np.int8), UNIT_SCALE)
+    factors = encode_values(compute_power(levels, METHOD.compactness_exponent), FACTOR_SCALE, np.int16)
+    return factors.take(final_state["partner_compactness"])
 
 
 def build_partner_table(final_state: Arrays, pair_metacells: Array, metacell_count: int) -> Array:
@@ -58,7 +59,7 @@ def build_partner_table(final_state: Arrays, pair_metacells: Array, metacell_cou
     """
     table = allocate_zeros(metacell_count, PARTNER_TYPE)
     columns = [
-        encode_values(_compute_factors(final_state), FACTOR_SCALE, np.int16),
+        _compute_factors(final_state),
         final_state["partner_populations"],
         final_state["partner_lineages"],
     ]

@@ -8,8 +8,8 @@ import numpy as np
 from fedmatch.arrays import Array, Arrays
 from fedmatch.errors import InputError
 from fedmatch.method.alignment import align_scores
-from fedmatch.method.directions import CHOICE_DIMENSION_COUNT, encode_directions
-from fedmatch.method.packing import DIRECTION_CODE, SCORE_CODE, pack_links
+from fedmatch.method.directions import encode_directions, get_directions
+from fedmatch.method.packing import SCORE_CODE, pack_links
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.populations import (
     Populations,
@@ -97,14 +97,14 @@ class RoundModel:
 
     def get_pair_metacells(self, final_state: Arrays) -> Array:
         """Return the index of each pair's meta-cell among those of the restriction."""
-        return self._slot_order[final_state["slots"]]
+        return self._slot_order.take(final_state["slots"])
 
     def _get_frame(self) -> Frame:
         frame = self._frame = self._frame or Frame(self._dataset, self.restriction, self._spec, self._slot_order)
         return frame
 
     def _get_metacells(self, slots: Array) -> Array:
-        return self.restriction.metacells[self._slot_order[slots]]
+        return self.restriction.metacells.take(self._slot_order.take(slots))
 
     def _create_block(self, pairs: Arrays) -> Block:
         metacells = self._get_metacells(pairs["pivot_slots"])
@@ -146,7 +146,7 @@ class RoundModel:
     def _match_sample(self, round_index: int, state: Arrays) -> Steps:
         slots, masses = self._get_frame().draw_slots(round_index)
         summary = self._summarize_sample(slots, state) if round_index else self._summarize_first_sample(slots)
-        summary |= {"masses": masses, "lineages": self.masks.permitted[self._slot_order[slots]]}
+        summary |= {"masses": masses, "lineages": self.masks.permitted.take(self._slot_order.take(slots))}
         assignment = yield Message(summary, True)
         return self._fit_pairs(round_index, slots, assignment) if assignment else FAILED_STATE
 
@@ -185,17 +185,17 @@ class RoundModel:
             selection=structure.average_populations(self._is_selected[:, None])[:, 0],
         )
         shared_populations = populations.select_rows(slice(structure.shared_population_count))
-        row_populations = structure.populations[order]
+        row_populations = structure.populations.take(order)
         summary = encode_populations(shared_populations) | {
             "is_region": np.array([self._spec.selects_region(self._side)], np.uint8),
             "is_mixed": np.array([bool(self._dataset.lineages and self._dataset.lineages.is_mixed)], np.uint8),
-            "compactness": encode_values(compactness, UNIT_SCALE, np.int8)[order],
-            **encode_groups(row_populations, self.masks.offered[order]),
+            "compactness": encode_values(compactness, UNIT_SCALE, np.int8).take(order),
+            **encode_groups(row_populations, self.masks.offered.take(order)),
             "correlations": state["correlations"],
             "link_agreement": state["link_agreement"],
         }
         directions = encode_directions(
-            vectors.take(order, axis=0), self._is_selected[order], row_populations, summary["population_vectors"]
+            vectors.take(order, axis=0), self._is_selected.take(order), row_populations, summary["population_vectors"]
         )
         return summary | directions, populations
 
@@ -221,7 +221,7 @@ class RoundModel:
         partner_populations, partner_lineages = decode_groups(assignment, len(partner.shares), len(slots))
         return encode_populations(partner) | {
             **{name: state[name] for name in ("mean", "loadings", "weights")},
-            **DIRECTION_CODE.get_arrays(assignment, len(slots), CHOICE_DIMENSION_COUNT),
+            **get_directions(assignment, len(slots)),
             "slots": slots,
             "pivot_count": get_indices(assignment, "pivot_count", len(slots) + 1, 1, np.int32),
             "partner_compactness": get_array(assignment, "partner_compactness", np.int8, len(slots)),
