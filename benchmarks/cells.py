@@ -14,14 +14,13 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psutil
 
 from fedmatch import Client
-from fedmatch.deploy.consortium import DATASET_NAME, describe_sites, prepare_sites, start_cluster
+from fedmatch.deploy.consortium import DATASET_NAME, describe_sites, start_cluster
 from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES
@@ -35,6 +34,13 @@ from fedmatch.transport.config import NodeConfig
 
 _GIB = 2**30
 _POLL_SECONDS = 0.05
+_PREPARE_SCRIPT = """
+import pathlib, sys
+from fedmatch.deploy.consortium import LocalCluster, describe_sites, prepare_sites
+from fedmatch.system import configure_allocator
+configure_allocator()
+prepare_sites(LocalCluster(pathlib.Path(sys.argv[1])), describe_sites(list(map(int, sys.argv[2:]))), 60_000)
+"""
 _ANNOTATE_SCRIPT = """
 import sys, anndata, fedmatch, pandas
 from fedmatch.storage.hdf5 import open_hdf5_file
@@ -119,16 +125,12 @@ def describe_pair(arguments: argparse.Namespace) -> dict[str, SyntheticSite]:
     return describe_sites([arguments.cells if side == arguments.side else arguments.partner_cells for side in SIDES])
 
 
-def prepare_directory(directory: Path, sites: dict[str, SyntheticSite]) -> None:
-    prepare_sites(LocalCluster(directory), sites, metacell_count=60_000)
-
-
-def create_cluster(arguments: argparse.Namespace) -> LocalCluster:
+def create_cluster(table: Table, arguments: argparse.Namespace) -> LocalCluster:
     sites, source_directory = describe_pair(arguments), arguments.directory / "prepared"
     if not (source_directory / MANIFEST_NAME).exists():
         LocalCluster.create(source_directory, list(sites), 1, 0, NodeConfig())
-    with ProcessPoolExecutor(1) as executor:  # Its heap would count towards this process's limit.
-        executor.submit(prepare_directory, source_directory, sites).result()
+    sizes = (site.cell_count for site in sites.values())
+    table.measure_command("Generate and prepare both sites", "-c", _PREPARE_SCRIPT, source_directory, *sizes)
     shutil.rmtree(arguments.directory / "cluster", ignore_errors=True)
     cluster = LocalCluster.create(arguments.directory / "cluster", list(sites), 1, 1, NodeConfig(worker_count=0))
     for name in sites:
@@ -216,6 +218,7 @@ def measure_match(table: Table, arguments: argparse.Namespace) -> None:
     for path, site in zip(paths, describe_pair(arguments).values(), strict=True):
         if not path.exists():
             write_site(site, path, thread_count=count_cores())
+    del os.environ["ARROW_DEFAULT_MEMORY_POOL"]  # A caller does not set it, and the command sets it itself.
     output = table.measure_command("fedmatch.match", "-c", _MATCH_SCRIPT, limit, *paths)
     if row := table.rows["fedmatch.match"]:
         print(f"| Of that, beyond the objects | | | {row['gib'] - int(output.split()[-1]) / _GIB:.2f} |")
@@ -227,9 +230,9 @@ def measure_match(table: Table, arguments: argparse.Namespace) -> None:
 
 
 def measure_site(table: Table, arguments: argparse.Namespace) -> None:
-    cluster = create_cluster(arguments)
-    site = get_node_directory(cluster.directory, f"{arguments.side}-1")
     resource.setrlimit(resource.RLIMIT_DATA, (int(arguments.memory_gib * _GIB), resource.RLIM_INFINITY))
+    cluster = create_cluster(table, arguments)
+    site = get_node_directory(cluster.directory, f"{arguments.side}-1")
     start_cluster(cluster)
     try:
         run_ids = measure_serving_site(table, cluster, arguments)

@@ -2,6 +2,7 @@
 
 Run it from the repository as `python -m journal.experiments.sampled_accuracy DIRECTORY`. It reuses the datasets there.
 The cohort `donors` is `balanced` with 200 donors, and `rare` is `balanced` with six types of 0.01 to 0.1%.
+`unsampled` is the accuracy among the cells outside both samples, which are 96% of a site of 30 million with the same sample.
 """
 
 import argparse
@@ -18,7 +19,7 @@ from scipy.sparse import csr_array
 
 from benchmarks.accuracy.runs import match_datasets
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.preparation import denoising, model, prepare, sampling
+from fedmatch.datasets.preparation import components, denoising, fitting, model, prepare, sampling
 from fedmatch.datasets.prepared import load_dataset
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.links.resolve import resolve_links
@@ -29,6 +30,7 @@ from fedmatch.synthetic.sites import SyntheticSite, get_panel
 
 RARE_SHARES = [1e-4, 2e-4, 3e-4, 5e-4, 7e-4, 1e-3]
 generate_proportions = biology.generate_proportions
+has_local_population, ROUGH_BLOCK_COUNT = fitting._has_local_population, components._ROUGH_BLOCK_COUNT
 
 
 def generate_rare_proportions(seed, panel):
@@ -73,7 +75,10 @@ class GeneratedCells(CellSource):
 
 
 def prepare_site(arguments, item):
-    """A variant is `full`, `all` cells with approximate landmarks, or the sampled cells for each meta-cell."""
+    """A variant is `full`, `all` cells with approximate landmarks, or the sampled cells for each meta-cell.
+
+    `refit` is 20 of those. Like `full`, it fits again for any local cell, and has no rough iterations.
+    """
     name, seed, side = item
     site = describe_site(name, side, arguments.cells, seed)
     source = GeneratedCells(site)
@@ -82,7 +87,10 @@ def prepare_site(arguments, item):
     )
     for variant in arguments.variants:
         sampling._MIN_SAMPLE_SIZE = 0
-        sampling._SAMPLED_CELLS_PER_FLOOR = 10**6 if variant in ("full", "all") else int(variant) / 10
+        sampling._SAMPLED_CELLS_PER_FLOOR = int({"full": 10**7, "all": 10**7, "refit": 20}.get(variant, variant)) / 10
+        is_thorough = variant in ("full", "refit")
+        fitting._has_local_population = (lambda *_: True) if is_thorough else has_local_population
+        components._ROUGH_BLOCK_COUNT = None if is_thorough else ROUGH_BLOCK_COUNT
         model.denoise_cells = lambda *items, is_exact, variant=variant: denoising.denoise_cells(
             *items, is_exact=variant == "full"
         )
@@ -90,6 +98,13 @@ def prepare_site(arguments, item):
             prepare.prepare_dataset(
                 source, directory, options, thread_count=arguments.threads, site_secret=bytes([seed])
             )
+
+
+def select_partners(matching, is_selected):
+    """The last cell stays, so that `score_cells` knows every meta-cell."""
+    labels, metacells, pair_metacells = matching
+    rows = np.append(np.flatnonzero(is_selected[:-1]), len(labels) - 1)
+    return labels[rows], metacells[rows], pair_metacells
 
 
 def score_pair(arguments, item):
@@ -115,12 +130,16 @@ def score_pair(arguments, item):
             scores, counts = score_cells(labels[side], results[side]["pair"], *matching), np.bincount(labels[side])
             recalls = np.bincount(labels[side], scores) / np.maximum(counts, 1)
             is_rare = (counts > 0) & (counts < 0.0015 * len(scores))
+            own, others = (datasets[item].is_duplicate | (variant in ("full", "all")) for item in (side, partner))
+            unsampled = score_cells(labels[side][own], results[side]["pair"][own], *select_partners(matching, others))
             records.append(
                 {
                     "cohort": name,
                     "side": side,
+                    "seed": seed,
                     "variant": variant,
                     "accuracy": scores.mean(),
+                    "unsampled": np.nanmean(unsampled),
                     "wrong": ((results[side]["pair"] >= 0) * (1 - scores)).mean(),
                     "balanced": recalls[counts > 0].mean(),
                     "rare": recalls[is_rare].mean() if is_rare.any() else np.nan,
@@ -155,7 +174,11 @@ def main():
         )
         parts = executor.map(partial(score_pair, arguments), product(*cohorts, arguments.variants))
         table = pd.DataFrame([record for part in parts for record in part])
-    print(table.groupby(["cohort", "side", "variant"]).mean().round(4).to_string())
+    print(table.drop(columns="seed").groupby(["cohort", "side", "variant"]).mean().round(4).to_string())
+    means = table.groupby(["variant", "cohort", "side", "seed"])[["accuracy", "unsampled"]].mean()
+    for reference in arguments.variants[:-1]:
+        differences = (means.loc[arguments.variants[-1]] - means.loc[reference]).groupby(["cohort", "side"])
+        print(f"{arguments.variants[-1]} minus {reference}", differences.agg(["mean", "sem"]).round(4), sep="\n")
 
 
 if __name__ == "__main__":
