@@ -13,6 +13,15 @@ PARENT_PID_VARIABLE = "FEDMATCH_PARENT_PID"
 """A node that has this environment variable stops once the process with that id is no longer its parent."""
 LAZY_IMPORT_LOCK = threading.RLock()
 """Hold it to import the readers in a thread. Two that enter one package by different modules can break it for good."""
+LIBRARY_SETTINGS = {
+    # Parallelism comes from this product's own threads and processes.
+    "OPENBLAS_NUM_THREADS": "1",
+    # Huge pages inflate the heap, and a virtual machine is slow to provide new ones; see journal/speed-sites.md.
+    "NUMPY_MADVISE_HUGEPAGE": "0",
+    # Arrow's own allocator reserves 1 GiB, which counts towards a data segment limit, and keeps what numpy could reuse.
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
+}
+"""The environment of this product's processes. Each library reads its variable once, when it is imported."""
 _MAX_DEFAULT_THREADS = 8
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8

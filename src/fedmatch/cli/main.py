@@ -1,7 +1,6 @@
 """The `fedmatch` command. Each command imports its heavy modules itself, so that short commands start quickly."""
 
 import io
-import os
 import sys
 from typing import Annotated
 
@@ -68,12 +67,6 @@ def accept_global_options(
 
 
 def main() -> None:
-    # Parallelism comes from this product's own threads and processes.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    # Huge pages inflate the heap, and a virtual machine is slow to provide new ones; see journal/speed-sites.md.
-    os.environ.setdefault("NUMPY_MADVISE_HUGEPAGE", "0")
-    # Arrow's own allocator reserves 1 GiB, which counts towards a data segment limit, and keeps what numpy could reuse.
-    os.environ.setdefault("ARROW_DEFAULT_MEMORY_POOL", "system")
     # Column names may hold characters that the terminal's encoding lacks.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
