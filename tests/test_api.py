@@ -234,3 +234,12 @@ def test_unknown_column_names_the_parameters(objects):
     protein.var_names = [*protein.var_names[:-2], "Area", "wobble"]
     with pytest.raises(InputError, match=r"are markers: .*'wobble'.*\. Pass keep_features for a marker"):
         fedmatch.match(protein, rna)
+
+
+def test_large_inputs_are_prepared_outside_the_callers_process(objects, default_version, monkeypatch):
+    monkeypatch.setattr("fedmatch.deploy.in_process._MIN_CHILD_PROCESS_CELL_COUNT", 6000)
+    monkeypatch.delattr("fedmatch.site.commands.prepare.prepare_dataset")
+    assert fedmatch.match(*objects).version == default_version
+    objects[0].X = np.where(np.arange(3000)[:, None] == 2999, np.float32("nan"), objects[0].X)
+    with pytest.raises(InputError, match=r"protein input: .*NaN"):
+        fedmatch.match(*objects)

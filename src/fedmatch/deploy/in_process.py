@@ -4,6 +4,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ from fedmatch.arrays import Arrays, encode_arrays
 from fedmatch.datasets.composition import LineageCount
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.deploy.child_process import call_in_child_process
 from fedmatch.deploy.inputs import check_declarations, check_match_space, check_names, register_inputs
 from fedmatch.deploy.nodes import RESEARCHER_NAME
 from fedmatch.deploy.warm_up import compile_missing_kernels
@@ -42,6 +44,9 @@ from fedmatch.site.storage.sender import DatasetSender
 from fedmatch.storage.files import create_directory
 from fedmatch.system import count_cores, release_free_memory
 from fedmatch.transport.config import NodeConfig
+
+_MIN_CHILD_PROCESS_CELL_COUNT = 1_000_000
+"""From here on, the 2 s of a process start matter less than the 2 GiB that the caller's allocators would reserve."""
 
 
 class MatchSummary(RunSummary, frozen=True):
@@ -151,7 +156,9 @@ def match_in_process(
     for layout in layouts.values():
         create_directory(layout.directory)
     columns = {*label_columns, *(item.column for item in filters.values() if item)}
-    registrations = register_inputs(layouts, paths, options, columns, lambda stage, fraction: None)
+    register = partial(register_inputs, layouts, paths, options, columns)
+    is_large = sum(item.cell_count for item in names.values()) >= _MIN_CHILD_PROCESS_CELL_COUNT
+    registrations = call_in_child_process(register, scratch_directory) if is_large else register()
     datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
     lineage_counts = check_declarations(registrations, datasets, report_warning)
     protein, rna = (registrations[side].info for side in SIDES)

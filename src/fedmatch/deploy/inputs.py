@@ -110,7 +110,7 @@ def register_inputs(
     paths: Mapping[Side, Path],
     options: Mapping[Side, PrepareOptions],
     columns: Collection[str],
-    report_progress: ReportProgress,
+    report_progress: ReportProgress = lambda stage, fraction: None,
 ) -> dict[Side, Registration]:
     """Store only the annotations `columns`. Two preparations of 3 million cells at a time do not fit into 4 GiB."""
     registrations = {}
