@@ -2,7 +2,7 @@
 
 Run it from the repository as `python -m journal.experiments.sampled_accuracy DIRECTORY`. It reuses the datasets there.
 The cohort `donors` is `balanced` with 200 donors, and `rare` is `balanced` with six types of 0.01 to 0.1%.
-`unsampled` is the accuracy among the cells outside both samples, which are 96% of a site of 30 million with the same sample.
+`unsampled` is the accuracy among the cells outside both samples, which are 96% of a site of 30 million.
 """
 
 import argparse

@@ -20,7 +20,7 @@ def call_in_child_process(function: Callable[[], _Result], scratch_directory: Pa
     with tempfile.NamedTemporaryFile(dir=scratch_directory) as file:
         (path := Path(file.name)).write_bytes(pickle.dumps(function))
         environment = os.environ | LIBRARY_SETTINGS | {"PYTHONPATH": os.pathsep.join(filter(None, sys.path))}
-        command = [sys.executable, "-P", "-m", __name__, path]
+        command = [sys.executable, "-P", "-m", __name__, file.name]
         with subprocess.Popen(command, stdin=subprocess.DEVNULL, env=environment, start_new_session=True) as process:
             try:
                 exit_code = process.wait()

@@ -1,6 +1,7 @@
 """Builds the meta-cells of a sample, with their floors, means, noise and lineages."""
 
 import hashlib
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -11,6 +12,7 @@ from fedmatch.arrays import Array, Arrays
 from fedmatch.datasets.floors import Floors, compute_donor_limit
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.assignment import Targets
+from fedmatch.datasets.preparation.blocks import Block
 from fedmatch.datasets.preparation.donors import count_donors
 from fedmatch.datasets.preparation.lineage_mixing import LineagePlan, create_empty_plan, plan_lineages
 from fedmatch.datasets.preparation.lineages import (
@@ -32,10 +34,11 @@ from fedmatch.datasets.preparation.metacells import (
 from fedmatch.datasets.preparation.mixing import find_regions
 from fedmatch.datasets.preparation.model import Embedding, Model, embed_sample
 from fedmatch.datasets.preparation.noise import DonorNoise, cluster_metacells
-from fedmatch.datasets.preparation.normalization import read_normalized_blocks
+from fedmatch.datasets.preparation.normalization import Normalization, normalize_block, read_normalized_blocks
 from fedmatch.datasets.preparation.partition import Partition, compute_centroids
 from fedmatch.datasets.preparation.pooling import FeatureMeans, Membership, average_features, create_membership
 from fedmatch.datasets.preparation.rules import Rules
+from fedmatch.datasets.preparation.sampling import SampledCells
 from fedmatch.datasets.preparation.scan import Sample
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.preparation.zero_levels import remove_zero_levels
@@ -121,15 +124,31 @@ def _group_cells(sample: Sample, options: PrepareOptions, rules: Rules, workers:
     return _Grouping(metacells, neighbors, plan, embedding, components, shared_points)
 
 
+def _cache_features(
+    source: SampledCells, normalization: Normalization, indices: Array, workers: Workers
+) -> Callable[..., Iterator[tuple[slice, Block]]]:
+    """Return `read_normalized_blocks` for any of the ascending features `indices`. It decodes no other feature."""
+
+    def select_features(block: Block) -> Block:
+        block = normalize_block(block, normalization, indices)
+        return block._replace(features=indices.astype(np.int32)[block.features])
+
+    factors = np.ones_like(normalization.feature_factors)
+    identity = normalization._replace(is_identity=True, is_protein=False, feature_factors=factors)
+    cells = source.transform_rows(select_features, workers, "Selecting features")
+    return partial(read_normalized_blocks, cells, identity, workers=workers)
+
+
 def _average_features(
-    source: CellSource, model: Model, linkable_indices: Array, membership: Membership, workers: Workers
+    source: SampledCells, model: Model, linkable_indices: Array, membership: Membership, workers: Workers
 ) -> tuple[FeatureMeans, Array | float]:
     """Return the pooled means of the linkable features, and what pooling adds to the meta-cells' components."""
-    read_blocks = partial(read_normalized_blocks, source, model.normalization, workers=workers)
     standardization, loadings = model.projection.standardization, model.projection.loadings
     projected = standardization.feature_indices
     if len(projected) > _MAX_PANEL_SIZE:
+        read_blocks = _cache_features(source, model.normalization, linkable_indices, workers)
         return average_features(read_blocks, linkable_indices, model.backgrounds, membership, workers), 0.0
+    read_blocks = partial(read_normalized_blocks, source, model.normalization, workers=workers)
     features, limits = np.union1d(linkable_indices, projected), np.zeros((len(model.backgrounds), 2))
     limits[projected] = standardization.compute_bounds()
     means = average_features(read_blocks, features, model.backgrounds, membership, workers, limits)

@@ -1,14 +1,15 @@
 """The sample from which the meta-cells are built. See journal/prepare-sampling.md."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import IO, NamedTuple, NoReturn
 
 import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.preparation.blocks import Block, PackedSource
-from fedmatch.datasets.preparation.packing import decode_rows, unpack_rows
+from fedmatch.datasets.preparation.blocks import Block, PackedSource, map_blocks
+from fedmatch.datasets.preparation.packing import decode_rows, encode_rows, pack_rows, unpack_rows
+from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.datasets.sources.matrices import StoredArray, TemporaryArrays
 
@@ -53,7 +54,7 @@ class SampledCells(PackedSource):
     def __init__(self, source: CellSource, file: IO[bytes]) -> None:
         super().__init__()
         self.side, self.feature_names, self.column_names = source.side, source.feature_names, ()
-        self.cell_count, self._arrays = 0, TemporaryArrays(file)
+        self.cell_count, self._file, self._arrays = 0, file, TemporaryArrays(file)
         self._groups: list[list[tuple[StoredArray, int]]] = []
         self._offsets, self._entry_count = [0], _ENTRIES_PER_GROUP
 
@@ -72,6 +73,18 @@ class SampledCells(PackedSource):
         self._groups[-1].append((self._arrays.append(np.frombuffer(data, np.uint8)), len(data)))
         self._entry_count += entry_count
         self._offsets[-1] = self.cell_count = self.cell_count + row_count
+
+    def transform_rows(self, function: Callable[[Block], Block], workers: Workers, stage: str) -> "SampledCells":
+        """Return the results of `function`, which are appended to the same file."""
+
+        def encode_block(_: slice, block: Block) -> tuple[bytes, int, int]:
+            packed = pack_rows(function(block), np.arange(block.row_count))
+            return encode_rows(packed), block.row_count, len(packed.codes)
+
+        cells = SampledCells(self, self._file)
+        for part in map_blocks(self, encode_block, workers, stage):
+            cells.append_rows(*part)
+        return cells
 
     def read_group(self, index: int) -> Block:
         return unpack_rows(
