@@ -59,6 +59,24 @@ def _thin_input(name: str, side: Side, seed: int) -> list[Input]:
     return [Input(name, side, declaration="declared", split=split) for split in splits]
 
 
+def _mix_input(name: str, side: Side, count: int, seed: int, **options: object) -> list[Input]:
+    splits = (Split(index, count, seed=seed) for index in range(count))
+    return [Input(name, side, declaration="declared", split=split, **options) for split in splits]
+
+
+def _list_held_out_consortia() -> list[tuple[str, str, list[Input], list[Input]]]:
+    """No setting of the vote or the alignment was chosen on these."""
+    floor, no_floor = f"{_DEFAULT}, held out", f"{_NO_FLOOR}, held out"
+    dcis = [_split_input("mibi_dcis", "protein", count, "donor", has_donors=True) for count in (3, 5)]
+    breast = _split_input("mibi_breast", "protein", 2, "donor", has_donors=True)
+    return [
+        ("mibi_dcis", floor, dcis[0], _mix_input("mibi_dcis", "rna", 4, 5, has_donors=True)),
+        (_TWO_STUDIES, floor, breast + dcis[1][:2], _mix_input("mibi_dcis", "rna", 3, 6, has_donors=True)),
+        *((name, no_floor, *(_thin_input(name, side, 2) for side in SIDES)) for name in ("teaseq", "mimitou")),
+        ("codex_spleen_stvea", no_floor, *(_mix_input("codex_spleen_stvea", side, 3, 0) for side in SIDES)),
+    ]
+
+
 def list_consortia(settings: Settings) -> Iterator[tuple[str, str, list[Input], list[Input]]]:
     """Yield the name, the case, and the protein and RNA sites. Under a floor, four RNA donors cannot be divided."""
     dcis = [_split_input("mibi_dcis", side, 4, "donor") for side in SIDES]
@@ -72,6 +90,7 @@ def list_consortia(settings: Settings) -> Iterator[tuple[str, str, list[Input], 
     ]
     for name, seed in product(("teaseq", "mimitou"), _SPLIT_SEEDS):
         consortia.append((f"{name}, split {seed}", _NO_FLOOR, *(_thin_input(name, side, seed) for side in SIDES)))
+    consortia += _list_held_out_consortia()
     return (item for item in consortia if {site.source for site in item[2] + item[3]} <= set(settings.datasets))
 
 
