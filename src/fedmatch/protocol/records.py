@@ -253,6 +253,10 @@ class RunRecord(SignedRun, frozen=True):
         """What any node can add at any time, and every other holder of the record has to learn at once."""
         return self.cancellation, self.tombstone, self.has_conflict, self.signed_notices, self.deliveries
 
+    def differs_beyond_deliveries(self, other: "RunRecord") -> bool:
+        """Only the receiver announces a delivery. If every holder did, each would cost nine pulls."""
+        return msgspec.structs.replace(self, deliveries=other.deliveries) != other
+
     def get_queue_time(self, now: float) -> float:
         """Return the Unix time by which a queue orders the run, if that enters it `now`."""
         return now + _REPLAY_DELAY_SECONDS if self.has_result else self.submitted_at

@@ -212,7 +212,8 @@ class RunTable:
             self.active[record.run_id] = ActiveRun(record)
         if previous is None or record.is_stopped or record.is_settled:
             self._on_change()
-        if previous and (previous.additions != record.additions or (previous.is_settled and previous != record)):
+        is_addition = previous and (previous.is_settled or previous.additions != record.additions)
+        if previous and is_addition and previous.differs_beyond_deliveries(record):
             self.on_addition(record)
 
 

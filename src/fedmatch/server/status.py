@@ -26,7 +26,7 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
         owner, waiting_for = None, tuple[str, ...]()
     else:
         owner, run_seconds = scheduler.sites.select_owner(record), max(time.time() - record.submitted_at, 0.0)
-        state, reason, waiting_for = _get_unsettled_state(record, scheduler, owner)
+        state, reason, waiting_for = get_unsettled_state(record, scheduler, owner)
     reports = [commit.report for commit in commits]
     overlap = read_overlap(commits[0].report.metrics) if commits else None
     return RunStatus(
@@ -80,7 +80,7 @@ def _list_site_delays(record: RunRecord, scheduler: Scheduler) -> list[_Delay]:
     return delays
 
 
-def _get_unsettled_state(
+def get_unsettled_state(
     record: RunRecord, scheduler: Scheduler, owner: str | None
 ) -> tuple[RunState, str | None, tuple[str, ...]]:
     """Return the state, its reason and the sites that the run waits for."""

@@ -55,7 +55,7 @@ class _LabelHandler(releases.ReleaseHandler):
 
     async def _receive_release(self, signed_release, ciphertext, signature):
         request, record = await asyncio.to_thread(self._verify_request, signed_release, is_sender=False)
-        await asyncio.to_thread(self._store_release, request, record, _LABELS)
+        await self._deliver_release(request, record, _LABELS)
         return messages.ReleaseStored()
 
 

@@ -18,7 +18,7 @@ from fedmatch.server.atlases.status import get_atlas_status
 from fedmatch.server.atlases.table import AtlasTable
 from fedmatch.server.responses import create_response
 from fedmatch.server.scheduler import Scheduler
-from fedmatch.server.status import get_run_status
+from fedmatch.server.status import get_unsettled_state
 from fedmatch.server.waits import SITE_REPLY_SECONDS, wait_until
 from fedmatch.server.writes import check_capacity
 from fedmatch.transport.endpoints import get_request_identity, read_body
@@ -87,9 +87,14 @@ class AtlasApi:
 
     def _list_run_delays(self, record: AtlasRecord) -> dict[str, str]:
         """Return the cause of each paused run that this server holds."""
-        runs = filter(None, (self._scheduler.runs.active.get(run.run_id) for run in record.runs))
-        statuses = (get_run_status(run.record, self._scheduler) for run in runs)
-        return {status.run_id: status.reason for status in statuses if status.state == "paused" and status.reason}
+        scheduler, delays = self._scheduler, {}
+        for run in record.runs:
+            if (active := scheduler.runs.active.get(run.run_id)) and not active.record.is_settled:
+                owner = scheduler.sites.select_owner(active.record)
+                state, reason, _ = get_unsettled_state(active.record, scheduler, owner)
+                if state == "paused" and reason:
+                    delays[run.run_id] = reason
+        return delays
 
     async def _create_view(self, keys: list[str]) -> atlas_api.AtlasView:
         *earlier_keys, key = keys

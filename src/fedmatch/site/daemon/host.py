@@ -308,8 +308,10 @@ def _is_inconclusive(record: RunRecord, message: messages.Step | messages.Accept
 
 def _needs_announcement(previous: RunRecord | None, record: RunRecord, site: str) -> bool:
     """Every announcement goes to three servers, so of the outcome's stages only the last is announced, once."""
-    if previous is None or previous.additions != record.additions:
+    if previous is None:
         return True
+    if previous.additions != record.additions:
+        return previous.differs_beyond_deliveries(record)
     if previous.preferred_server != record.preferred_server:  # Otherwise each server could leave the run to another.
         return True
     is_changed = _get_decisions(previous) != _get_decisions(record)

@@ -140,10 +140,14 @@ class ReleaseHandler:
         plaintext = await asyncio.to_thread(
             decrypt_message, self._layout.directory, ciphertext, signature, key, sender, request.digest
         )
-        await asyncio.to_thread(self._store_release, request, record, plaintext)
+        await self._deliver_release(request, record, plaintext)
         return messages.ReleaseStored()
 
-    def _store_release(self, request: ReleaseRequest, record: RunRecord, plaintext: bytes) -> None:
+    async def _deliver_release(self, request: ReleaseRequest, record: RunRecord, plaintext: bytes) -> None:
+        record = await asyncio.to_thread(self._store_release, request, record, plaintext)
+        self._host.on_announcement(record.run_id, messages.RecordsChanged(record))
+
+    def _store_release(self, request: ReleaseRequest, record: RunRecord, plaintext: bytes) -> RunRecord:
         content = msgspec.msgpack.decode(plaintext, type=ReleaseContent)
         validate_content(request, content, record)
         with self._write_lock:
@@ -151,6 +155,7 @@ class ReleaseHandler:
         (record,) = self._host.store_records([add_deliveries(record, [header])])
         # A removal that overlapped the write has missed the new files.
         self._host.storage.discard_obsolete_files(record)
+        return record
 
     def _recover_releases(self) -> None:
         """List in their records the releases that a kill or an earlier release of fedmatch left without a time."""
