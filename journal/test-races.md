@@ -27,3 +27,13 @@ system survives.
 | Read all ledgers before each loss of a disk | Exact, but it reads 17 ledgers of thousands of records for each fault, and asks the product whether it is safe |
 | Never let both sites and a server lose disks within 30 s | About a quarter of the faults lose a disk, so most of them would wait. It also removes cases that the product must survive |
 | **Defer a loss only if it could take the last confirming copy** | Chosen. The rule reads the schedule alone. A server without a fault counts as holding a copy, and a node has 10 s after its fault to catch up, so a product that is slower still fails the check |
+
+## A steward who heard only of paused runs
+
+Seed 811 ended with 65 violations, all of one site. It was restored without its mirror 90 s before the last fault, while two of its
+servers restarted, so it waited for `site confirm-withdrawals`, as documented. The workload's steward ran that command only when
+a run had paused for it. The site was one of the least popular and got no further run, so its 17 exports and its partner's 16 replays
+were refused until the collector gave up.
+
+Excusing those exports would have left the site's results unchecked. During the final exports, the steward now also reads the servers'
+overviews. The two checks that decide whether a site may wait for its steward apply to that confirmation too; on the record of seed 811, both accept it.

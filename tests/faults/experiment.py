@@ -76,6 +76,7 @@ def run_experiment(experiment, directory):
             options = "--cluster", cluster.directory, *options
             arguments = {site.name: ["collector", "--directory", site.directory, *options] for site in sites}
             for collector in [start_tool(f"{name}-collected", *arguments[name]) for name in arguments]:
+                injector.confirm_idle_sites_until_exit(collector)
                 wait_for_tool(collector)
 
         sites = cluster.list_nodes("site")

@@ -138,6 +138,13 @@ class Injector:
             self._steward.confirm_withdrawals()
             time.sleep(1.0)
 
+    def confirm_idle_sites_until_exit(self, process):
+        """Without a run that pauses, only the exports show that a site waits for its steward."""
+        while process.poll() is None:
+            self.restart_exited_nodes()
+            self._steward.confirm_withdrawals_of_idle_sites()
+            time.sleep(0.5)
+
     def _wait_for_faults(self):
         while self._active_faults:
             self.restart_exited_nodes()

@@ -33,6 +33,8 @@ _SPARE_SITE_INDEX = 999
 _HOST = "127.0.0.1"
 _COMMAND_TIMEOUT_SECONDS = 120.0
 _CONFIRMATION_SECONDS = 10.0
+_RESTORED_REASON = "it was restored, and its servers may have lost"
+_PAUSE_DELAY_SECONDS = 10.0
 _DELETION_SECONDS = 5.0
 """How long after `remove-run` a write that the serving site had begun may still be on its disk."""
 
@@ -46,7 +48,7 @@ class Steward:
         write_site(
             SyntheticSite("protein", 2000, 0, 0, site_index=_SPARE_SITE_INDEX), self._source_path, thread_count=1
         )
-        self.reference_run_ids, self._withdrawn_datasets = set(), {}
+        self.reference_run_ids, self._withdrawn_datasets, self._wait_start_times = set(), {}, {}
         self.disk_locks = defaultdict(threading.RLock, {name: threading.RLock() for name in cluster.nodes})
         """Held during a command, because nobody replaces a disk that is in use."""
 
@@ -173,13 +175,28 @@ class Steward:
         start_time, reasons = time.time(), ""
         with suppress(FedmatchError):
             reasons = " ".join(s.reason or "" for s in self._cluster.client.list_runs(1, include_unfinished=True))
-        for name in set(re.findall(r"site (\S+): it was restored, and its servers may have lost", reasons)):
-            site = self._cluster.nodes[name]
-            self._writer.write_event("steward-confirmation", site=name, start_time=start_time)
-            with self.disk_locks[name]:
-                for dataset in [dataset for dataset in [*self._withdrawn_datasets.values()] if dataset.site == name]:
-                    self.withdraw_donor(site, dataset)
-                self._run_command(site, "confirm-withdrawals", "--yes")
+        for name in set(re.findall(rf"site (\S+): {_RESTORED_REASON}", reasons)):
+            self._confirm_site(name, start_time)
+
+    def confirm_withdrawals_of_idle_sites(self):
+        """The same for each site that has given this reason for as long as a run would need to pause."""
+        start_time, sites = time.time(), []
+        with suppress(FedmatchError):
+            sites = [site for overview in self._cluster.client.get_overviews() for site in overview.sites]
+        names = {site.name for site in sites if site.is_connected and _RESTORED_REASON in (site.catch_up_reason or "")}
+        self._wait_start_times = {name: self._wait_start_times.get(name, time.monotonic()) for name in names}
+        for name in names:
+            if time.monotonic() > self._wait_start_times[name] + _PAUSE_DELAY_SECONDS:
+                self._confirm_site(name, start_time)
+                del self._wait_start_times[name]
+
+    def _confirm_site(self, name, start_time):
+        site = self._cluster.nodes[name]
+        self._writer.write_event("steward-confirmation", site=name, start_time=start_time)
+        with self.disk_locks[name]:
+            for dataset in [dataset for dataset in [*self._withdrawn_datasets.values()] if dataset.site == name]:
+                self.withdraw_donor(site, dataset)
+            self._run_command(site, "confirm-withdrawals", "--yes")
 
     def export_run(self, site, run_id, kill_operation=0):
         """Export to a new directory, after a killed attempt if `kill_operation` is set."""

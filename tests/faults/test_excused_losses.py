@@ -28,7 +28,7 @@ def consortium(tmp_path_factory):
         (cluster.record_directory / "client.jsonl").open("ab") as record,
     ):
         cluster.prepare_synthetic_sites(4000)
-        datasets = [prepare_file_dataset(cluster, i, Job("protein-1", "rna-1", 0, 200), "protein") for i in range(5)]
+        datasets = [prepare_file_dataset(cluster, i, Job("protein-1", "rna-1", 0, 200), "protein") for i in range(6)]
         cluster.start_processes()
         writer = RecordWriter("client", "client", record.fileno())
         for dataset in datasets:
@@ -56,6 +56,25 @@ def check_export_succeeds(site, dataset, known_error):
         if known_error not in str(error):
             raise
         pytest.fail(str(error))
+
+
+def test_steward_confirms_the_withdrawals_of_a_restored_site_that_has_no_run(consortium, monkeypatch):
+    monkeypatch.setattr("tests.faults.steward._PAUSE_DELAY_SECONDS", 0.0)
+    cluster, site, steward = consortium.cluster, consortium.site, consortium.steward
+    backup_path = steward.back_up_node(site)
+    for node in site, cluster.nodes["server-1"]:
+        node.kill_process(includes_children=True)
+    steward.restore_node(site, backup_path, keeps_mirror=False)
+    for node in site, cluster.nodes["server-1"]:
+        node.start_process()
+
+    def is_confirmed():
+        steward.confirm_withdrawals_of_idle_sites()
+        return b'"steward-confirmation"' in (cluster.record_directory / "client.jsonl").read_bytes()
+
+    wait_until(is_confirmed)
+    assert export_result(site, consortium.datasets.pop())
+    cluster.start_processes()
 
 
 def test_corrupt_result_is_replayed_before_any_export(consortium):
