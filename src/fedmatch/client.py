@@ -458,13 +458,10 @@ class Client:
         or (site, label) to the atlas's label. `embedding` also gives all sites common axes. The other
         options are those of `plan_run`.
         """
-        from fedmatch.links.resolve import read_links
-
-        requested = read_links(Path(links)) if isinstance(links, str | os.PathLike) else links
         settings = AtlasSettings(
             **convert_label_options(label_column or "", site_label_columns, labels_from, label_map),
             selection=tuple(sorted(_list_names(datasets))),
-            links=None if requested is None else tuple(requested),
+            links=None if links is None else _list_links(links),
             accept_conflicting_links=bool(accept_conflicting_links),
             parameters=create_parameters(seed, sample_size, accept_inconclusive),
             has_embedding=bool(embedding),
@@ -484,6 +481,9 @@ class Client:
         labels_from: LabelSenders | None = None,
         label_map: LabelMap | None = None,
         embedding: bool | None = None,
+        links: str | os.PathLike[str] | Iterable[tuple[str, str]] | None = None,
+        accept_inconclusive: bool = False,
+        accept_conflicting_links: bool = False,
     ) -> AtlasStatus:
         """Start a new version with the sites' current datasets. Only new, changed and failed pairs run again.
 
@@ -492,8 +492,14 @@ class Client:
         """
         changes = convert_label_options(label_column, site_label_columns, labels_from, label_map)
         changes |= {} if embedding is None else {"has_embedding": bool(embedding)}
+        changes |= {} if links is None else {"links": _list_links(links)}
+        changes |= {"accept_conflicting_links": True} if accept_conflicting_links else {}
         return self._atlases.update_atlas(
-            name, changes, *map(_list_names, (add, drop, drop_runs)), drop_failed_runs=drop_failed_runs
+            name,
+            changes,
+            *map(_list_names, (add, drop, drop_runs)),
+            drop_failed_runs=drop_failed_runs,
+            accept_inconclusive=accept_inconclusive,
         )
 
     def get_atlas_status(self, name: str) -> AtlasStatus:
@@ -543,6 +549,9 @@ class Client:
         """Return `fedmatch.compute_fold_changes` of the atlas's map: each label against `reference`, or all others."""
         from fedmatch.atlas.fold_changes import compute_fold_changes
 
+        genes, markers = _list_names(genes), _list_names(markers)
+        if not (genes or markers):
+            raise InputError("fold changes need --genes or --markers")
         return compute_fold_changes(self.load_atlas_map(name, genes=genes, markers=markers, skip=skip), reference)
 
     def load_atlas_report(self, name: str, *, skip: Iterable[str] = ()) -> "AtlasReport":
@@ -556,7 +565,7 @@ class Client:
         return create_atlas_report(status, data, lineages)
 
     def list_atlases(self) -> list[AtlasStatus]:
-        """Return the researcher's own atlases, newest first."""
+        """Return the researcher's own atlases, newest first. It warns if an absent site may hold a further one."""
         return self._atlases.list_atlases()
 
     def cancel_atlas(self, name: str) -> AtlasStatus:
@@ -633,6 +642,12 @@ def create_filter(side: Side, types: Where | None, region: Where | None) -> Cell
             f"the {side} filter must have the form COLUMN=V1,V2, with 1 to {MAX_FILTER_VALUE_COUNT} non-empty values "
             f"of at most 256 characters, got {where!r}"
         ) from error
+
+
+def _list_links(links: str | os.PathLike[str] | Iterable[tuple[str, str]]) -> tuple[tuple[str, str], ...]:
+    from fedmatch.links.resolve import read_links
+
+    return tuple(read_links(Path(links)) if isinstance(links, str | os.PathLike) else links)
 
 
 def _list_names(names: Iterable[str]) -> list[str]:

@@ -133,6 +133,8 @@ def test_another_researcher_has_their_own_names(cluster, status, tmp_path):
             {"datasets": PAIR, "site_label_columns": dict.fromkeys(PAIR), "embedding": False},
             "no site of the atlas would send",
         ),
+        ("other", {"label_map": [("B", "B cell")]}, "label_map must be a path or a mapping, got list"),
+        ("other", {"site_label_columns": "rna-1=type"}, "site_label_columns must map sites to columns"),
         ("other", {"labels_from": "all"}, "labels_from must be"),
     ],
 )
@@ -213,6 +215,35 @@ def test_failed_run_prevents_a_consensus_until_it_is_dropped_or_repeated(cluster
     third = complete_atlas(client, "partial")
     assert len(third.runs) == 2 and list_run_ids(third) & list_run_ids(first) == list_run_ids(first, "rna-1")
     assert load_atlas(directory, "partial").obs.equals(load_atlas(directory, "immune").obs)
+
+
+def test_update_repeats_inconclusive_runs_with_other_options(cluster, client):
+    links = [(link.protein, link.genes[0]) for link in client.plan_run(*PAIR).links.links]
+    wrong_links = [(marker, gene) for (marker, _), (_, gene) in zip(links, reversed(links), strict=True)]
+    options = {"datasets": PAIR, "labels_from": "rna", "embedding": False, "accept_conflicting_links": True}
+    client.submit_atlas("doubtful", "label", links=wrong_links[:8], **options)
+    output = run_command("atlas", "wait", "doubtful", "--cluster", cluster.directory, expected_code=4).stdout
+    assert "is inconclusive" in output and "also with other --links or with --accept-inconclusive" in output
+    with pytest.raises(InputError, match="every pair of the atlas would be dropped"):
+        client.update_atlas("doubtful", drop_failed_runs=True)
+    run_command("atlas", "update", "doubtful", "--accept-inconclusive", "--cluster", cluster.directory)
+    assert "inconclusive" in complete_atlas(client, "doubtful").runs[0].warning
+    client.update_atlas("doubtful", links=links)
+    assert complete_atlas(client, "doubtful").runs[0].warning is None
+
+
+def test_accepting_inconclusive_runs_repeats_no_succeeded_one(client):
+    client.submit_atlas("strict", "label", datasets=PAIR, labels_from="rna", embedding=False)
+    first = complete_atlas(client, "strict")
+    assert list_run_ids(client.update_atlas("strict", accept_inconclusive=True)) == list_run_ids(first)
+
+
+def test_steward_sees_that_the_dataset_lacks_the_column(cluster, client):
+    client.submit_atlas("misspelt", "label", datasets=PAIR, site_label_columns={"rna-1": "lable"}, embedding=False)
+    for site, text in (("rna-1", "has no column 'lable'"), ("protein-1", "sends the labels of column 'label'")):
+        output = run_command("site", "atlases", "--directory", get_directory(cluster, site)).stdout
+        assert text in output.partition("/misspelt")[2].splitlines()[1]
+    client.cancel_atlas("misspelt")
 
 
 def test_unpublished_dataset_has_to_be_dropped_explicitly(cluster, client, status):

@@ -3,6 +3,7 @@
 from itertools import permutations
 
 import numpy as np
+import pandas as pd
 import pytest
 
 from fedmatch.atlas.agreement import PartnerLabels, compare_partners
@@ -34,6 +35,10 @@ def test_rule_of_a_site_replaces_the_general_one():
     assert map_labels(rules, "a", labels) == (["Monocyte", "", "Myeloid", "mono"], ["mono"])
     assert map_labels(rules, "b", labels) == (["Myeloid", "", "Myeloid", "mono"], ["mono"])
     assert map_labels((), "a", labels) == (labels, [])
+
+
+def test_missing_target_of_a_series_casts_no_vote():
+    assert create_label_rules(pd.Series({"Doublet": float("nan")})) == create_label_rules({"Doublet": None})
 
 
 def test_map_that_a_spreadsheet_saved_equals_a_clean_one(tmp_path):

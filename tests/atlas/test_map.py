@@ -170,6 +170,15 @@ def test_policy_refuses_the_populations(cluster, client, site, fields, message):
     assert len(list_entries(cluster, site, "populations")) == entry_count
 
 
+def test_map_names_every_site_that_refuses(cluster, client):
+    with (
+        change_policy(cluster, "protein-2", atlas_populations=False),
+        change_policy(cluster, "rna-1", atlas_populations=False),
+        pytest.raises(PolicyError, match=r"site rna-1: .*; --skip protein-2/synthetic --skip rna-1/synthetic exports"),
+    ):
+        client.load_atlas_map("immune")
+
+
 def test_only_the_researcher_can_request_or_read_the_populations(cluster, client, tmp_path):
     issue_node(cluster.directory / "authority", tmp_path, "ada", "researcher")
     servers = AtlasServers(ServerPool(cluster.directory), "researcher")
@@ -233,11 +242,12 @@ def test_withdrawal_reaches_the_exports_and_the_map_until_an_update_replaces_the
     run_command("site", "withdraw", "--directory", directory, "--dataset", "synthetic", "--donor", donor)
     status = wait_for_status(client, "immune", lambda status: sum(bool(run.notice) for run in status.runs) == 2)
     assert 0 < len(load_atlas(directory, "immune").obsm["X_atlas"]) < cell_count
+    assert load_atlas(directory, "immune").uns["atlas"]["notice"].count("has withdrawn") == 1
     assert (
         "protein-2 has withdrawn a donor"
         in load_atlas(get_directory(cluster, "rna-1"), "immune").uns["atlas"]["notice"]
     )
-    with pytest.raises(InputError, match="site protein-2: a donor has been withdrawn"):
+    with pytest.raises(InputError, match=r"site protein-2: a donor has been withdrawn.*atlas update immune"):
         client.load_atlas_map("immune")
     with pytest.warns(UserWarning, match="has withdrawn a donor"):
         assert json.loads(client.load_atlas_map("immune", skip="protein-2").uns["atlas_map"]["skipped"]) == [

@@ -50,4 +50,4 @@ def test_report_needs_no_labels_and_shows_what_is_withheld():
         report = create_atlas_report(STATUS, create_map({"a/x": labels, "b/x": [None] * 3}), lineages)
         assert report.withheld.to_numpy().tolist() == [[share, ("epithelial",)], [1, ()]]
         page = report.render_html()
-        assert page.count("<circle") == 12 and 'id="agreement"' not in page and "<td>epithelial</td>" in page
+        assert page.count("<circle") == 24 and 'id="agreement"' not in page and "<td>epithelial</td>" in page

@@ -24,5 +24,5 @@ def test_tutorial_leads_to_a_labelled_map_and_a_marker_table(tmp_path):
     for names, prefix in ((("MS4A1", "CD19_protein"), "B "), (("NCAM1", "CD56_protein"), "NK ")):
         assert highest_labels[list(names)].str.startswith(prefix).all()
     assert anndata.read_h5ad(tmp_path / "map.h5ad").obs["site"].nunique() == 4
-    assert (tmp_path / "atlas.html").read_text().count("<circle") == 2 * anndata.read_h5ad(tmp_path / "map.h5ad").n_obs
+    assert (tmp_path / "atlas.html").read_text().count("<circle") == 4 * anndata.read_h5ad(tmp_path / "map.h5ad").n_obs
     assert (tmp_path / "map.png").exists() and "X_atlas" in anndata.read_h5ad(tmp_path / "cells.h5ad").obsm

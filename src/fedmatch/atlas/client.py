@@ -3,6 +3,7 @@
 import logging
 import re
 import time
+import warnings
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -35,7 +36,7 @@ from fedmatch.transport.servers import ServerPool, encode_request
 if TYPE_CHECKING:
     import anndata
 
-_MAX_REQUEST_COUNT = 16
+_MAX_REQUEST_COUNT, _MAX_CAUSE_COUNT = 16, 5
 _LOGGER = logging.getLogger(__name__)
 _MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.1, 5.0
 _POLL_FRACTION = 0.03
@@ -44,14 +45,6 @@ _POLL_SECONDS_PER_RUN = 0.002
 """A status reads every run's record. This keeps the cost of waiting constant for each run."""
 _WARNING_INTERVAL_SECONDS = 15.0
 _MAX_SETTINGS_BYTES = 100_000
-
-
-class IncompleteAtlasListError(UnavailableError):
-    """An absent site may have the last copy of a further atlas. `statuses` are the others."""
-
-    def __init__(self, message: str, statuses: Sequence[AtlasStatus] = ()) -> None:
-        super().__init__(message)
-        self.statuses = statuses
 
 
 class AtlasClient:
@@ -117,6 +110,7 @@ class AtlasClient:
         dropped_run_ids: Iterable[str],
         *,
         drop_failed_runs: bool,
+        accept_inconclusive: bool,
     ) -> AtlasStatus:
         """`changes` replaces fields of the settings, but adds to `site_label_columns`."""
         view, visible = self._read_view(name), self._list_datasets()
@@ -126,7 +120,9 @@ class AtlasClient:
         dropped_pairs += [run.pair for run in status.runs if drop_failed_runs and run.state in ("failed", "refused")]
         settings = _change_selection(header, visible, added, dropped, dropped_pairs)
         site_columns = settings.site_label_columns | changes.get("site_label_columns", {})
-        settings = _validate_settings(replace(settings, **{**changes, "site_label_columns": site_columns}))
+        parameters = replace(settings.parameters, accept_inconclusive=True) if accept_inconclusive else None
+        changes = {**changes, "site_label_columns": site_columns, "parameters": parameters or settings.parameters}
+        settings = _validate_settings(replace(settings, **changes))
         datasets = plan.select_datasets(settings, visible, header.datasets)
         _check_named_sites(settings, header.settings, datasets)
         requests = plan.plan_requests(self._researcher, settings, datasets)
@@ -152,7 +148,7 @@ class AtlasClient:
         statuses = [view.status for view in replies.views if view.status.state != "removed"]
         statuses.sort(key=lambda status: -status.submitted_at)
         if cause := replies.describe_omission():
-            raise IncompleteAtlasListError(f"the list of atlases may be incomplete: {cause}", statuses)
+            warnings.warn(f"the list can lack an atlas that only an absent node holds: {cause}", stacklevel=3)
         return statuses
 
     def wait_for_atlas(
@@ -189,7 +185,7 @@ class AtlasClient:
         status = (view := self._read_view(name)).status
         if status.state != "succeeded":
             raise (InputError if status.is_terminal else UnavailableError)(
-                f"atlas {name} is {status.state}, not succeeded"
+                f"atlas {name} is {status.state}, not succeeded; see `fedmatch atlas status {name}`"
             )
         if status.embedding == "none":
             raise InputError(f"atlas {name} has no embedding; add it with `fedmatch atlas update {name} --embedding`")
@@ -216,15 +212,16 @@ class AtlasClient:
             )
             if ALL_FEATURES in names:
                 request = PopulationRequest(record.key, dataset_name, (), "profiles")
-            try:
-                content = request_populations(self._directory, self._servers, site, self._sign_statement(request))
-                return DatasetPopulations(sides[dataset], request, content)
-            except FedmatchError as error:
-                raise type(error)(f"{error}; --skip {dataset} exports the map without that dataset") from error
+            content = request_populations(self._directory, self._servers, site, self._sign_statement(request))
+            return DatasetPopulations(sides[dataset], request, content)
 
         with ThreadPoolExecutor(_MAX_REQUEST_COUNT) as executor:
-            populations = dict(zip(datasets, executor.map(request_dataset, datasets), strict=True))
-        return build_map(record.header, status, populations, skipped)
+            calls = {dataset: executor.submit(request_dataset, dataset) for dataset in datasets}
+        if errors := {
+            key: error for key, call in calls.items() if isinstance(error := call.exception(), FedmatchError)
+        }:
+            raise _combine_map_errors(status, errors)
+        return build_map(record.header, status, {dataset: call.result() for dataset, call in calls.items()}, skipped)
 
     def read_lineages(
         self, status: AtlasStatus, datasets: Collection[str], get_record: Callable[[str], RunRecord]
@@ -265,6 +262,18 @@ class AtlasClient:
                 "removal", name, [plan.create_command(record, "remove", commands, self._sign_statement)]
             )
         return status
+
+
+def _combine_map_errors(status: AtlasStatus, errors: Mapping[str, FedmatchError]) -> FedmatchError:
+    """Name every dataset of `errors`, so that one more request can succeed."""
+    causes = list(dict.fromkeys(map(str, errors.values())))
+    if len(causes) > _MAX_CAUSE_COUNT:
+        causes[_MAX_CAUSE_COUNT:] = [f"and {len(causes) - _MAX_CAUSE_COUNT} more"]
+    if any(run.notice and not errors.keys().isdisjoint(run.datasets) for run in status.runs):
+        causes.append(f"`fedmatch atlas update {status.name}` replaces the runs that have a notice")
+    options = " ".join(f"--skip {dataset}" for dataset in errors)
+    remedy = f"{options} exports the map without {'that dataset' if len(errors) == 1 else 'those datasets'}"
+    return type(next(iter(errors.values())))("; ".join([*causes, remedy]))
 
 
 def _list_usable_run_ids(status: AtlasStatus) -> set[str]:

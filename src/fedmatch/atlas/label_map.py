@@ -1,5 +1,6 @@
 """Which labels the sites send, and the label map, which joins their vocabularies."""
 
+import math
 import os
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -31,6 +32,8 @@ def _read_rules(path: Path) -> list[LabelRule]:
 
 
 def _convert_rule(source: object, target: object) -> LabelRule:
+    if isinstance(target, float) and math.isnan(target):  # pandas reads an empty field so.
+        target = None
     match source, target:
         case (str() as label, str() | None):
             return LabelRule("", label, str(target or ""))
@@ -43,8 +46,10 @@ def create_label_rules(label_map: LabelMap) -> tuple[LabelRule, ...]:
     """Return sorted rules, or raise `InputError` if a label has two targets."""
     if isinstance(label_map, str | os.PathLike):
         rules = _read_rules(Path(label_map))
-    else:
+    elif hasattr(label_map, "items"):
         rules = [_convert_rule(*item) for item in label_map.items()]
+    else:
+        raise InputError(f"label_map must be a path or a mapping, got {type(label_map).__name__}")
     targets: dict[tuple[str, str], str] = {}
     for rule in rules:
         if (target := targets.setdefault((rule.site, rule.label), rule.atlas_label)) != rule.atlas_label:
@@ -61,6 +66,8 @@ def convert_label_options(
     """Return the fields of `AtlasSettings` for the options that are not None."""
     if labels_from not in (None, *get_args(LabelSenders)):
         raise InputError(f"labels_from must be 'protein', 'rna' or 'both', got {labels_from!r}")
+    if site_label_columns is not None and not isinstance(site_label_columns, Mapping):
+        raise InputError(f"site_label_columns must map sites to columns, got {type(site_label_columns).__name__}")
     fields = {
         "label_column": label_column,
         "site_label_columns": {site: column or "" for site, column in (site_label_columns or {}).items()},

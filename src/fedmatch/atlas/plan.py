@@ -92,6 +92,8 @@ def plan_requests(researcher: str, settings: AtlasSettings, datasets: Datasets) 
         spec = Spec(protein.digest, rna.digest, links, settings.parameters)
         sites = get_site(protein_name), get_site(rna_name)
         requests.append(RunRequest("", researcher, *sites, spec, (protein.name, rna.name)))
+    if pairs and not requests:
+        raise InputError("every pair of the atlas would be dropped; change its options, or remove it")
     if not requests:
         raise InputError(
             "an atlas needs a run between a protein dataset and an RNA dataset of different sites, but the chosen "
@@ -100,11 +102,16 @@ def plan_requests(researcher: str, settings: AtlasSettings, datasets: Datasets) 
     return requests
 
 
+def _accept_inconclusive(spec: Spec) -> Spec:
+    """A run that has passed the quality check is not repeated for this option."""
+    return msgspec.structs.replace(spec, parameters=msgspec.structs.replace(spec.parameters, accept_inconclusive=True))
+
+
 def _create_run(
     request: RunRequest, settings: AtlasSettings, kept_runs: Mapping[str, AtlasRun], sign: Sign
 ) -> AtlasRun:
     kept = kept_runs.get(describe_pair(request))
-    if kept and kept.request.spec == request.spec:
+    if kept and request.spec in (kept.request.spec, _accept_inconclusive(kept.request.spec)):
         signed_request = kept.signed_request
     else:
         signed_request = sign(msgspec.structs.replace(request, nonce=secrets.token_hex(16)))

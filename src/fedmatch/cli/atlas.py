@@ -3,7 +3,6 @@
 import json
 import sys
 from collections import Counter
-from collections.abc import Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Annotated
@@ -40,7 +39,7 @@ app = typer.Typer(help="Match all sites with each other, and give their cells on
 _MAX_LISTED_RUN_COUNT = 20
 _PRINTED_FEATURE_COUNT = 5
 _CHOICE = "SITE[/DATASET]"
-_COLUMN_HELP = "The annotation column that each site sends to its partners."
+_COLUMN_HELP = "The annotation column that each site sends to its partners; '' for none."
 _SENDERS_HELP = "Which sites send labels. The others only receive them."
 _EMBEDDING_HELP = "Also give all sites common axes. Their policies need atlas_embedding = true."
 _Name = Annotated[str, typer.Argument(metavar="NAME", help="The atlas's name: lower-case letters, digits and hyphens.")]
@@ -91,7 +90,7 @@ def _print_status(status: AtlasStatus, as_json: bool, has_all_runs: bool = False
         "datasets": ", ".join(status.datasets),
         "dropped": ", ".join(status.dropped),
         "waiting_for": ", ".join(status.waiting_for),
-        "embedding": status.embedding,
+        "embedding": "none" if status.is_terminal and status.embedding == "pending" else status.embedding,
         "reason": status.reason,
         "runs": _describe_progress(status),
     }
@@ -102,7 +101,15 @@ def _print_status(status: AtlasStatus, as_json: bool, has_all_runs: bool = False
     if not has_all_runs and len(runs) > _MAX_LISTED_RUN_COUNT:
         print(f"  and {len(runs) - _MAX_LISTED_RUN_COUNT} more; `fedmatch atlas status {status.name} --runs` lists all")
     if status.state == "failed":
-        print(f"`fedmatch atlas update {status.name}` repeats the failed runs; with --drop-failed-runs it drops them.")
+        print(
+            f"`fedmatch atlas update {status.name}` repeats the failed runs, also with other --links or with "
+            "--accept-inconclusive; with --drop-failed-runs it drops them."
+        )
+    elif status.state == "paused":
+        print(
+            "It retries by itself, and `fedmatch site atlases` tells each steward what is missing. "
+            f"`fedmatch atlas update {status.name}` can --drop a site, or choose its --site-label-column."
+        )
     elif any(run.notice for run in status.runs):
         print(f"`fedmatch atlas update {status.name}` replaces the runs that have a notice.")
 
@@ -163,6 +170,9 @@ def update_atlas(
     labels_from: Annotated[LabelSenders | None, typer.Option(help=_SENDERS_HELP)] = None,
     label_map_path: _LabelMapPath = None,
     embedding: Annotated[bool | None, typer.Option(help=_EMBEDDING_HELP)] = None,
+    links_path: Annotated[Path | None, typer.Option("--links", help="CSV with the columns protein,gene.")] = None,
+    accept_inconclusive: AcceptInconclusive = False,
+    accept_conflicting_links: AcceptConflictingLinks = False,
     as_json: JsonFlag = False,
 ) -> None:
     """Start a new version with the sites' current datasets. Only new, changed and failed pairs run again."""
@@ -177,6 +187,9 @@ def update_atlas(
         labels_from=labels_from,
         label_map=label_map_path,
         embedding=embedding,
+        links=links_path,
+        accept_inconclusive=accept_inconclusive,
+        accept_conflicting_links=accept_conflicting_links,
     )
     _print_status(status, as_json)
 
@@ -328,17 +341,11 @@ def remove_atlas(name: _Name, cluster: ClusterDirectory, as_json: JsonFlag = Fal
 @app.command("list", epilog="Example: fedmatch atlas list --cluster DIR")
 def list_atlases(cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """List your atlases, newest first."""
-    from fedmatch.atlas.client import IncompleteAtlasListError
-
-    try:
+    with print_warnings():
         statuses = Client(cluster).list_atlases()
-    except IncompleteAtlasListError as error:
-        _print_atlases(() if as_json else error.statuses)
-        raise
-    (print_json if as_json else _print_atlases)(statuses)
-
-
-def _print_atlases(statuses: Sequence[AtlasStatus]) -> None:
+    if as_json:
+        print_json(statuses)
+        return
     for status in statuses:
         print(
             f"{status.name}  version {status.version}  {datetime.fromtimestamp(status.submitted_at):%Y-%m-%d %H:%M}  "
@@ -361,7 +368,10 @@ def list_site_atlases(directory: NodeDirectory, as_json: JsonFlag = False) -> No
             f"{summary.complete_run_count} of {summary.run_count} runs of this site are complete"
         )
         for dataset, column in summary.label_columns.items():
-            print(f"  dataset {dataset} sends the labels of column {column!r}")
+            if dataset in summary.missing_columns:
+                print(f"  dataset {dataset} has no column {column!r}; the researcher can choose another for this site")
+            else:
+                print(f"  dataset {dataset} sends the labels of column {column!r}")
         for dataset, entries in summary.missing_policy_entries.items():
             for key, names in entries.items():
                 need = "is not true" if key.startswith("atlas_") else f"lacks {json.dumps(names)}"

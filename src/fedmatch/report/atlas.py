@@ -47,9 +47,8 @@ class _LabelTable(NamedTuple):
 
 def _draw_plot(caption: str, observations: pd.DataFrame, plane: Array, column: str) -> _Plot:
     names, colors, indices = color_by_label(observations[column])
-    positions = _PLOT_MARGIN + (plane - plane.min(axis=0)) / max(np.ptp(plane, axis=0).max(), 1e-9) * (
-        _PLOT_SIZE - 2 * _PLOT_MARGIN
-    )
+    offsets = plane - (plane.min(axis=0) + plane.max(axis=0)) / 2
+    positions = _PLOT_SIZE / 2 + offsets / max(np.ptp(plane, axis=0).max(), 1e-9) * (_PLOT_SIZE - 2 * _PLOT_MARGIN)
     radii = _MIN_RADIUS + _RADIUS_SCALE * np.sqrt(observations["share"].to_numpy())
     dots = [
         (x, y, radius, colors[index], f"{dataset}: {'no label' if pd.isna(label) else label}")
@@ -100,7 +99,12 @@ class AtlasReport:
         """Return one page that needs no script and no network."""
         observations, description = self.map.obs, self.map.uns["atlas_map"]
         positions = np.asarray(self.map.obsm["X_atlas"]) - np.mean(self.map.obsm["X_atlas"], axis=0)
-        plane = positions @ np.linalg.svd(positions, full_matrices=False)[2][:2].T
+        components = positions @ np.linalg.eigh(positions.T @ positions)[1][:, ::-1]
+        plots = [
+            _draw_plot(f"By {column}, components {axis + 1} and {axis + 2}", observations, plane, column)
+            for axis, plane in ((0, components[:, :2]), (2, components[:, 2:4]))
+            for column in ("label", "dataset")
+        ]
         return render_page(
             "atlas.html",
             report=self,
@@ -108,7 +112,7 @@ class AtlasReport:
             warning=description.get("warning"),
             skipped=json.loads(description["skipped"]),
             plot_size=_PLOT_SIZE,
-            plots=[_draw_plot(f"By {column}", observations, plane, column) for column in ("label", "dataset")],
+            plots=plots,
             label_tables=_create_label_tables(self.label_table, self.agreement),
         )
 

@@ -1,7 +1,7 @@
 """Computes a site's consensus and embedding of an atlas. That needs all its labels and its alignment."""
 
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
@@ -78,6 +78,12 @@ def _check_run_is_complete(layout: SiteLayout, atlas: AtlasRecord, site: str, ru
     )
 
 
+def _group_partners(texts: Mapping[str, str]) -> list[tuple[str, str]]:
+    """Return each distinct text once, after the list of the partners that have it."""
+    distinct_texts = filter(None, dict.fromkeys(texts.values()))
+    return [(", ".join(partner for partner in texts if texts[partner] == text), text) for text in distinct_texts]
+
+
 class AtlasFields:
     """The fields of docs/atlas.md. It opens one run at a time, and keeps the partners' labels in `votes`."""
 
@@ -104,7 +110,8 @@ class AtlasFields:
         self._versions: dict[str, str] = {}
         self._samples: dict[str, PartnerLabels] = {}
         self._omitted_labels: dict[str, list[str]] = {}
-        self._messages: dict[str, list[str]] = {"warning": [], "notice": []}
+        self._run_messages: dict[str, dict[str, str]] = {"warning": {}, "notice": {}}
+        """By kind and partner."""
         for count, run in enumerate(runs, 1):
             self._add_run(directory, atlas, site, run)
             if count == 1:
@@ -112,8 +119,6 @@ class AtlasFields:
             if len(self.cells.rows.blocks) > 1:
                 report_progress("Scoring labels", count / len(runs))
         self.columns = self._votes.compute_columns(self.cells)
-        if "supersede" in atlas.actions:
-            self._messages["notice"].append(f"researcher {header.researcher} has replaced this version of the atlas")
         self.description = self._describe_atlas(atlas)
         self.embed_cells: Callable[[Cells], Array] | None = None
         if alignment is not None:
@@ -135,8 +140,8 @@ class AtlasFields:
             if fields.cells.row_count != self.cells.row_count:
                 raise UnavailableError("a donor was withdrawn during the export; repeat it")
             self._versions[partner_dataset] = fields.description["version"]
-            for key, messages in self._messages.items():
-                messages += [f"with {partner_dataset}: {text}" for text in [fields.description.get(key)] if text]
+            for key in self._run_messages.keys() & fields.description.keys():
+                self._run_messages[key][partner_dataset] = fields.description[key]
             if not (column := settings.get_label_column(partner, partner_side)):
                 return
             if (labels := fields.get_labels(column)) is None:
@@ -162,15 +167,22 @@ class AtlasFields:
         if self._has_positional_names:
             description[POSITIONAL_NAMES_KEY] = True
         description |= {key: msgspec.json.encode(table).decode() for key, table in tables.items()}
-        self._messages["label_warning"] = [
-            f"the label map omits these labels of {partner}, which keep their names: {', '.join(map(repr, labels))}"
-            for partner, labels in omitted.items()
+        messages = {
+            key: [f"with {partners}: {text}" for partners, text in _group_partners(texts)]
+            for key, texts in self._run_messages.items()
+        }
+        if "supersede" in atlas.actions:
+            messages["notice"].append(f"researcher {header.researcher} has replaced this version of the atlas")
+        label_lists = {partner: ", ".join(map(repr, labels)) for partner, labels in omitted.items()}
+        messages["label_warning"] = [
+            f"the label map omits these labels of {partners}, which keep their names: {text}"
+            for partners, text in _group_partners(label_lists)
         ] + [
             f"{partner} appears to swap the labels {first!r} and {second!r}, compared with the other partners"
             for partner, agreement in agreements.items()
             for first, second in agreement.swapped_labels
         ]
-        return description | {key: escape_text("; ".join(texts)) for key, texts in self._messages.items() if texts}
+        return description | {key: escape_text("; ".join(texts)) for key, texts in messages.items() if texts}
 
 
 @contextmanager

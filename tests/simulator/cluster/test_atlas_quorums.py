@@ -6,7 +6,6 @@ from random import Random
 
 import pytest
 
-from fedmatch.atlas.client import IncompleteAtlasListError
 from fedmatch.errors import UnavailableError
 from tests.simulator.cluster.atlases import simulate_without_shards
 from tests.simulator.cluster.consortium import SITES
@@ -110,7 +109,7 @@ def test_status_shows_no_command_that_a_single_server_holds():
 
 
 @pytest.mark.parametrize("server_count", [1, 3])
-def test_site_that_is_absent_while_all_servers_restart_blocks_only_a_complete_list(server_count):
+def test_site_that_is_absent_while_all_servers_restart_blocks_no_command(server_count):
     async def execute_schedule(scenario):
         await scenario.call_client("submit_atlas", "immune", "label")
         scenario.kill_nodes(SITES[2])
@@ -119,9 +118,8 @@ def test_site_that_is_absent_while_all_servers_restart_blocks_only_a_complete_li
         await scenario.call_client("update_atlas", "immune", drop=SITES[2])
         await complete_atlas(scenario)
         await scenario.call_client("submit_atlas", "other", "label")
-        with pytest.raises(IncompleteAtlasListError, match="has not caught up with rna-2") as refusal:
-            await scenario.call_client("list_atlases")
-        assert [status.name for status in refusal.value.statuses] == ["other", "immune"]
+        with pytest.warns(UserWarning, match="can lack an atlas .* has not caught up with rna-2"):
+            assert [status.name for status in await scenario.call_client("list_atlases")] == ["other", "immune"]
         with pytest.raises(UnavailableError, match="atlas third is unknown, but an absent node may hold it"):
             await scenario.call_client("get_atlas_status", "third")
 

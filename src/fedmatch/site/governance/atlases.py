@@ -1,14 +1,16 @@
 """What a site's steward sees of the atlases: each one's progress here, and what it needs of the policy."""
 
-from contextlib import closing
+from contextlib import closing, suppress
 
 import msgspec
 
-from fedmatch.errors import PolicyError
+from fedmatch.errors import NotFoundError, PolicyError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, RunProgress, get_run_progress
+from fedmatch.protocol.records import RunRequest
 from fedmatch.site.governance.policy import Policy, is_allowed, load_policy
 from fedmatch.site.storage.atlases import create_alignment_store, list_atlas_parts
+from fedmatch.site.storage.catalog import find_version
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import RecordReader
 
@@ -23,6 +25,8 @@ class AtlasSummary(msgspec.Struct, frozen=True):
     complete_run_count: int
     label_columns: dict[str, str]
     """By dataset, the annotation that it sends to its partners and the researcher."""
+    missing_columns: list[str]
+    """The datasets that do not have that column."""
     missing_policy_entries: dict[str, dict[str, list[str]]]
     """By dataset and key of policy.toml, what the atlas needs and the policy does not allow: names, or `true`."""
 
@@ -53,8 +57,16 @@ def _get_state(atlas: AtlasRecord, progress: list[RunProgress], is_aligned: bool
     return "failed" if any(run.has_ended and not run.has_labels for run in progress) else "pending"
 
 
+def _lacks_column(layout: SiteLayout, request: RunRequest, site: str, column: str) -> bool:
+    side = request.get_side(site)
+    with suppress(NotFoundError):
+        manifest = find_version(layout, request.get_dataset_name(side), request.spec.get_dataset(side)).manifest
+        return manifest is not None and all(column not in batch.column_names for batch in manifest.batches)
+    return False
+
+
 def _summarize_part(
-    atlas: AtlasRecord, site: str, policy: Policy, records: RecordReader, is_aligned: bool
+    layout: SiteLayout, atlas: AtlasRecord, site: str, policy: Policy, records: RecordReader, is_aligned: bool
 ) -> AtlasSummary:
     progress, missing = list[RunProgress](), dict[str, dict[str, list[str]]]()
     for run in atlas.runs:
@@ -67,13 +79,15 @@ def _summarize_part(
                 entries = missing.setdefault(run.request.get_dataset_name(run.request.get_side(site)), {})
                 entries[key] = sorted({*entries.get(key, ()), *names})
     header, counts = atlas.header, (len(progress), sum(run.has_labels for run in progress))
+    requests = {name: runs[0].request for name, runs in atlas.group_dataset_runs(site).items()}
     columns = {
         name: column
-        for name, runs in atlas.group_dataset_runs(site).items()
-        if (column := header.settings.get_label_column(site, runs[0].request.get_side(site)))
+        for name, request in requests.items()
+        if (column := header.settings.get_label_column(site, request.get_side(site)))
     }
+    absent = [name for name, column in columns.items() if _lacks_column(layout, requests[name], site, column)]
     state = _get_state(atlas, progress, is_aligned)
-    return AtlasSummary(header.name, header.researcher, header.version, state, *counts, columns, missing)
+    return AtlasSummary(header.name, header.researcher, header.version, state, *counts, columns, absent, missing)
 
 
 def summarize_atlases(layout: SiteLayout) -> list[AtlasSummary]:
@@ -87,7 +101,12 @@ def summarize_atlases(layout: SiteLayout) -> list[AtlasSummary]:
     with closing(RecordReader(layout)) as records:
         return [
             _summarize_part(
-                part, site, policy, records, not part.header.settings.has_embedding or alignments.has_file(part.key)
+                layout,
+                part,
+                site,
+                policy,
+                records,
+                not part.header.settings.has_embedding or alignments.has_file(part.key),
             )
             for part in newest.values()
         ]
