@@ -1,6 +1,6 @@
 """What a frozen worker or a backlog of releases costs a burst, and a status meanwhile. The output ends in JSON.
 
-Each trial repeats the burst's site pairs with new seeds: undisturbed, and once for each disturbance.
+Each trial repeats the burst with new seeds: undisturbed, and once for each disturbance, with equal versions.
 
 - frozen-worker: a local worker of the busiest site is stopped when the burst starts.
 - releases: the labels, ten genes and the marker profiles of each run of the previous burst are requested with it.
@@ -16,13 +16,12 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from itertools import count
+from itertools import product
 from multiprocessing import get_context
 from pathlib import Path
 
-from benchmarks.burst import SINGLE_RUN_COUNT, check_records, create_parser, open_cluster, plan_burst
-from benchmarks.load import execute_runs, get_percentile, plan_runs
-from benchmarks.scoring import ResultScorer
+from benchmarks.burst import SINGLE_RUN_COUNT, create_parser, open_cluster, plan_burst
+from benchmarks.load import execute_runs, find_record_violations, get_percentile, plan_runs
 from fedmatch.client import Client
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.synthetic.truth import get_links
@@ -58,7 +57,8 @@ class DisturbedBursts:
     def __init__(self, cluster: LocalCluster, seed: int, arguments, releaser: ProcessPoolExecutor) -> None:
         self._cluster, self._releaser, self._sample_size = cluster, releaser, arguments.sample_size
         self._client, pairs, plans = plan_burst(cluster, seed, arguments)
-        self._pairs, self._seeds = pairs[SINGLE_RUN_COUNT:], count(1000 * seed + len(plans), len(plans))
+        self._pairs, self._first_seed = pairs[SINGLE_RUN_COUNT:], 1000 * seed + len(plans)
+        self._versions: defaultdict[int, set[str]] = defaultdict(set)
         execute_runs(self._client, plans[SINGLE_RUN_COUNT:])
         self._run_ids = [plan.run_id for plan in plans[SINGLE_RUN_COUNT:]]
         self._previous_run_ids = list(self._run_ids)
@@ -80,9 +80,10 @@ class DisturbedBursts:
         while any(len(set(site.worker_counts)) > 1 for site in self._client.get_overviews()[0].sites):
             time.sleep(_STATUS_INTERVAL_SECONDS)
 
-    def measure_burst(self, disturbance: str) -> dict[str, float]:
+    def measure_burst(self, trial_index: int, disturbance: str) -> dict[str, float]:
         self._wait_for_workers()
-        plans = plan_runs(self._client, self._pairs, next(self._seeds), self._sample_size, links=get_links())
+        first_seed = self._first_seed + trial_index * len(self._pairs)
+        plans = plan_runs(self._client, self._pairs, first_seed, self._sample_size, links=get_links())
         has_ended, status_client = threading.Event(), Client(self._cluster.directory)
         with ThreadPoolExecutor(1) as executor:
             status_seconds = executor.submit(measure_slowest_status, status_client, self._run_ids[0], has_ended)
@@ -92,14 +93,18 @@ class DisturbedBursts:
                 figures = end_disturbance()
             finally:
                 has_ended.set()
+        for result in results:
+            self._versions[result.status.seed].add(result.status.version)
         self._previous_run_ids = [plan.run_id for plan in plans]
         self._run_ids += self._previous_run_ids
         return {"p95_seconds": get_percentile(results, 95), "max_status_seconds": status_seconds.result(), **figures}
 
     def check_and_remove_runs(self) -> int:
         """Return the number of violations."""
-        records = list(map(self._client.get_record, self._run_ids))
-        violations, _ = check_records(ResultScorer(self._cluster.directory), records)
+        records = map(self._client.get_record, self._run_ids)
+        violations = [violation for record in records for violation in find_record_violations(record)]
+        violations += [f"seed {seed} has several versions" for seed, items in self._versions.items() if len(items) > 1]
+        print(*violations, sep="\n", file=sys.stderr)
         for run_id in self._run_ids:
             self._client.remove_run(run_id)
         return len(violations)
@@ -114,8 +119,8 @@ def main() -> int:
     with open_cluster(arguments) as cluster, ProcessPoolExecutor(1, get_context("spawn")) as releaser:
         for seed in arguments.seed:
             bursts = DisturbedBursts(cluster, seed, arguments, releaser)
-            for disturbance in list(figures) * arguments.trials:
-                for name, value in bursts.measure_burst(disturbance).items():
+            for trial_index, disturbance in product(range(arguments.trials), figures):
+                for name, value in bursts.measure_burst(trial_index, disturbance).items():
                     figures[disturbance][name].append(round(value, 2))
             violation_count += bursts.check_and_remove_runs()
     for name in arguments.disturbance:

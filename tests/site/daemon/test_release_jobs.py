@@ -1,4 +1,5 @@
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -7,7 +8,7 @@ from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.daemon import release_jobs
 from fedmatch.site.daemon.release_jobs import JobQueues, QueueKey
-from fedmatch.site.daemon.workers.jobs import JobOutput, ReleaseJob
+from fedmatch.site.daemon.workers.jobs import ColumnJob, JobOutput, ReleaseJob
 from tests.site.sites import create_site
 
 
@@ -19,7 +20,7 @@ async def execute_job(job, is_large):
 
 
 def test_small_releases_pass_a_full_queue_of_large_ones(tmp_path, monkeypatch):
-    monkeypatch.setattr(release_jobs, "_WAIT_SECONDS", 0.01)
+    monkeypatch.setattr(release_jobs, "_WAIT_SECONDS", 0.001)
 
     async def poll_job(queues, kind, names):
         request = ReleaseRequest("0" * 24, "0" * 64, "rna", kind, tuple(names))
@@ -29,7 +30,7 @@ def test_small_releases_pass_a_full_queue_of_large_ones(tmp_path, monkeypatch):
     async def check_queues():
         queues = JobQueues(create_site(tmp_path).directory)
         queues.workers.execute_job = execute_job
-        for start in range(16):
+        for start in range(release_jobs._MAX_QUEUE_LENGTH):
             assert not await poll_job(queues, "genes", map(str, range(start, start + 100)))
         with pytest.raises(RejectionError, match="queued"):
             await poll_job(queues, "genes", ["other"] * 100)
@@ -38,3 +39,29 @@ def test_small_releases_pass_a_full_queue_of_large_ones(tmp_path, monkeypatch):
                 continue
 
     asyncio.run(asyncio.wait_for(check_queues(), 60))
+
+
+def test_job_that_nobody_polls_loses_its_turn(tmp_path, monkeypatch):
+    clock, executed_names = SimpleNamespace(monotonic=lambda: 0.0), []
+    monkeypatch.setattr(release_jobs, "time", clock)
+
+    async def check_queues():
+        async def execute_held_job(job, is_large):
+            await is_released.wait()
+            executed_names.append(job.column)
+            return JobOutput(None)
+
+        def poll_job(name, wait_seconds=0.001):
+            return queues.poll_job(ColumnJob("", "", name, False), QueueKey("labels"), wait_seconds)
+
+        queues, is_released = JobQueues(create_site(tmp_path).directory), asyncio.Event()
+        queues.workers.execute_job = execute_held_job
+        for name in ("started", "abandoned", "polled"):
+            assert await poll_job(name)
+        clock.monotonic = lambda: release_jobs._ABANDONMENT_SECONDS + 1
+        is_released.set()
+        assert await poll_job("polled", 60) is None
+        assert executed_names == ["started", "polled"]
+        assert await poll_job("abandoned", 60) is None
+
+    asyncio.run(check_queues())

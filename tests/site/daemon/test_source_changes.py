@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from fedmatch.protocol import messages
 from fedmatch.protocol.spec import CellFilter
-from fedmatch.site.daemon import release_jobs
+from fedmatch.site.daemon import release_jobs, releases
 from fedmatch.site.daemon.changes import ChangeDetector
 from fedmatch.site.daemon.workers import job_pool
 from fedmatch.site.daemon.workers.job_computation import compute_output
@@ -54,7 +54,7 @@ def wait_for_jobs(sites):
 
 def test_abandoned_transfer_does_not_answer_one_after_a_correction(sites, source_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(release_jobs, "_WAIT_SECONDS", 0.001)
+        patch.setattr(releases, "_WAIT_SECONDS", 0.001)
         sites.call(sites.rna.releases.handle_message(sites.request_key("labels", "label"), "server-1"))
     wait_for_jobs(sites)
     import_columns(sites, source_path, label=lambda table: "corrected " + table["label"].astype(str))

@@ -1,6 +1,7 @@
 """Queues the jobs of releases and filters. No state has to survive a restart, because whoever needs a result polls."""
 
 import asyncio
+import time
 from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -16,7 +17,9 @@ from fedmatch.site.storage.catalog import find_version
 from fedmatch.site.storage.layout import load_layout
 
 _WAIT_SECONDS = 1.0
-_MAX_QUEUE_LENGTH = 16
+_MAX_QUEUE_LENGTH = 256
+_ABANDONMENT_SECONDS = 30.0
+"""A job that nobody has polled for this long loses its turn."""
 _RETENTION_SECONDS = 60.0
 """How long a result waits for the next poll."""
 
@@ -31,6 +34,7 @@ class QueueKey(NamedTuple):
 @dataclass
 class _JobState:
     queue: QueueKey
+    poll_time: float = field(init=False)
     task: asyncio.Task[JobOutput] = field(init=False)
 
 
@@ -43,13 +47,16 @@ class JobQueues:
         self._locks: defaultdict[QueueKey, asyncio.Lock] = defaultdict(asyncio.Lock)
         self.workers = JobWorkerPool(self._layout)
 
-    async def poll_job(self, job: Job, queue: QueueKey) -> ReleaseContent | ReleasePending | None:
+    async def poll_job(
+        self, job: Job, queue: QueueKey, wait_seconds: float | None = None
+    ) -> ReleaseContent | ReleasePending | None:
         """Start `job` unless it has been started, and wait briefly. Raise `RejectionError` if it has failed.
 
         An abandoned request may have started the job, so a result from before an edit of the source is discarded.
         """
         state = self._states.get(job) or self._start_job(job, queue)
-        await asyncio.wait([state.task], timeout=_WAIT_SECONDS)
+        state.poll_time = time.monotonic()
+        await asyncio.wait([state.task], timeout=wait_seconds or _WAIT_SECONDS)
         if not state.task.done():
             return ReleasePending(0.0)  # A fraction of the source's blocks would reveal the number of local cells.
         self._forget_job(job, state)
@@ -91,4 +98,7 @@ class JobQueues:
 
     async def _run_in_turn(self, job: Job, state: _JobState) -> JobOutput:
         async with self._locks[state.queue]:
+            if time.monotonic() - state.poll_time > _ABANDONMENT_SECONDS:
+                self._forget_job(job, state)
+                return JobOutput(Rejected("busy", "the job was abandoned before its turn"))
             return await self.workers.execute_job(job, is_large=state.queue.is_large)

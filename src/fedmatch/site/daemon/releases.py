@@ -29,6 +29,8 @@ from fedmatch.site.storage.releases import find_releases, list_release_digests, 
 
 _LOGGER = logging.getLogger(__name__)
 _MAX_KEY_COUNT = 1024
+_WAIT_SECONDS = 5.0
+"""For a job, before the reply is that it is pending. Each repetition costs the server four calls to the sites."""
 
 
 class ReleaseHandler:
@@ -112,7 +114,7 @@ class ReleaseHandler:
         kind = job.request.kind
         result: JobResult | messages.ReleasePending
         try:
-            result = await self._jobs.poll_job(job, QueueKey(kind, KINDS[kind].is_large(job.request)))
+            result = await self._jobs.poll_job(job, QueueKey(kind, KINDS[kind].is_large(job.request)), _WAIT_SECONDS)
         except RejectionError as error:  # The audit entry of a refusal needs the record.
             result = messages.Rejected(error.kind, str(error))
         assert result is not None
