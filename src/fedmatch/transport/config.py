@@ -48,7 +48,7 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     listen_host: str = "127.0.0.1"
     listen_port: _Port = 0
     advertise_host: str | None = None
-    """Ignored. Releases up to 0.4.0 have written it."""
+    """Ignored. Up to 0.4.0, a shard's node.toml, `generated.json` and every backup have it, and must still open."""
     data_directory: str = "data"
     mirror_directory: str | None = None
     proxy: str | None = None
