@@ -98,3 +98,12 @@ def wait_for_result(coroutine):
     task.add_done_callback(lambda _: thread.switch() if process.is_running else thread.throw())
     thread.parent.switch()
     return task.result()
+
+
+def run_on_virtual_loop(coroutine):
+    """Return the result of `coroutine`, which runs as a single process."""
+    loop = VirtualLoop()
+    try:
+        return loop.run_until_complete(loop.create_task(coroutine, context=Process("test").context))
+    finally:
+        loop.close()

@@ -38,6 +38,7 @@ class ConnectedWorker(Worker):
         self._replies: dict[int, asyncio.Future[CallOutput | messages.Failure | None]] = {}
         self._silent_seconds = -_START_TIMEOUT_SECONDS
         self._tasks: set[asyncio.Task[None]] = set()
+        channel.on_progress = self._end_silence
 
     async def serve_channel(self, dataset_digests: Collection[str], on_initialized: Callable[[], None]) -> None:
         """Raise `OSError` when the worker has ended, is closed or has been silent for too long."""
@@ -59,7 +60,7 @@ class ConnectedWorker(Worker):
                     case messages.Heartbeat(damaged_digests):
                         for digest in damaged_digests:
                             self._report_damage(digest)
-                self._silent_seconds, self.is_ready = 0.0, self.is_initialized
+                self.is_ready = self.is_initialized
         finally:
             for task in self._tasks:
                 task.cancel()
@@ -110,6 +111,9 @@ class ConnectedWorker(Worker):
     def _complete_request(self, request_id: int, output: CallOutput | messages.Failure | None) -> None:
         if (reply := self._replies.pop(request_id, None)) and not reply.done():
             reply.set_result(output)
+
+    def _end_silence(self) -> None:
+        self._silent_seconds = 0.0
 
     def _suspend(self) -> None:
         self.is_ready = False
