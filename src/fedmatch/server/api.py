@@ -13,6 +13,7 @@ from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.server.exchanges import RecordExchanger
 from fedmatch.server.lists import ListReader
 from fedmatch.server.reads import RunReader
+from fedmatch.server.release_gate import ReleaseGate
 from fedmatch.server.responses import create_response
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.waits import SITE_REPLY_SECONDS
@@ -31,6 +32,7 @@ class ResearcherApi:
         self.reader = RunReader(scheduler, exchanger)
         self.writer = RunWriter(scheduler, verifier, exchanger, self.reader)
         self._lists = ListReader(scheduler, self.reader)
+        self._release_gate = ReleaseGate(lambda: scheduler.driver_count > 0)
         self._request_starts = asyncio.Semaphore(_REQUESTS_PER_ITERATION)
 
     async def handle_request(self, request: web.Request) -> web.Response:
@@ -64,7 +66,8 @@ class ResearcherApi:
             case api.CancelWithoutSites():
                 return await self.writer.cancel_without_sites(researcher, request, deadline)
             case api.RequestRelease():
-                return await self.writer.request_release(researcher, request.signed_release)
+                async with self._release_gate.admit_request(researcher):
+                    return await self.writer.request_release(researcher, request.signed_release)
             case api.ResumeRun():
                 return await self.reader.resume_run(researcher, request.run_id, deadline)
             case api.GetStatus():

@@ -63,6 +63,10 @@ class Scheduler:
         _GAUGE.labels("driven_runs").set_function(lambda: self._admission.driver_count)
         _GAUGE.labels("paused_runs").set_function(lambda: sum(bool(r.pause) for r in list(self.runs.active.values())))
 
+    @property
+    def driver_count(self) -> int:
+        return self._admission.driver_count
+
     async def schedule_continuously(self) -> None:
         await asyncio.gather(self._repeat_passes(), self._activate_replays())
 

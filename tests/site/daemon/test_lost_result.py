@@ -1,5 +1,7 @@
 """What a site tells a researcher when a release fails for a file other than the source."""
 
+import msgspec
+
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.site.daemon.workers.job_computation import compute_output
 from fedmatch.site.daemon.workers.jobs import ReleaseJob
@@ -22,6 +24,7 @@ def test_queued_release_names_the_removal_of_its_run(sites):
     remove_runs(layout, [record.run_id])
     complete_erasures(layout)
     rejection = compute_output(
-        layout.directory, ReleaseJob("cells", record.request.spec.rna_dataset, request, 3)
+        layout.directory,
+        ReleaseJob("cells", record.request.spec.rna_dataset, request, 3, msgspec.msgpack.encode(record)),
     ).result
     assert rejection.reason == f"run {record.run_id} has been removed"

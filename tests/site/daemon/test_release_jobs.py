@@ -8,11 +8,11 @@ from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.daemon import release_jobs
 from fedmatch.site.daemon.release_jobs import JobQueues, QueueKey
-from fedmatch.site.daemon.workers.jobs import ColumnJob, JobOutput, ReleaseJob
+from fedmatch.site.daemon.workers.jobs import ColumnJob, FilterJob, JobOutput, ReleaseJob
 from tests.site.sites import create_site
 
 
-async def execute_job(job, is_large):
+async def execute_job(job, is_bulk):
     """A job of 100 genes never ends."""
     if len(job.request.names) == 100:
         await asyncio.Event().wait()
@@ -24,7 +24,9 @@ def test_small_releases_pass_a_full_queue_of_large_ones(tmp_path, monkeypatch):
 
     async def poll_job(queues, kind, names):
         request = ReleaseRequest("0" * 24, "0" * 64, "rna", kind, tuple(names))
-        result = await queues.poll_job(ReleaseJob("", "", request, 3), QueueKey(kind, KINDS[kind].is_large(request)))
+        result = await queues.poll_job(
+            ReleaseJob("", "", request, 3, b""), QueueKey(kind, KINDS[kind].is_large(request))
+        )
         return isinstance(result, ReleaseContent)
 
     async def check_queues():
@@ -46,7 +48,7 @@ def test_job_that_nobody_polls_loses_its_turn(tmp_path, monkeypatch):
     monkeypatch.setattr(release_jobs, "time", clock)
 
     async def check_queues():
-        async def execute_held_job(job, is_large):
+        async def execute_held_job(job, is_bulk):
             await is_released.wait()
             executed_names.append(job.column)
             return JobOutput(None)
@@ -65,3 +67,18 @@ def test_job_that_nobody_polls_loses_its_turn(tmp_path, monkeypatch):
         assert await poll_job("abandoned", 60) is None
 
     asyncio.run(check_queues())
+
+
+def test_backlog_of_releases_has_the_lowest_priority_and_a_filter_has_not(tmp_path):
+    async def list_bulk_flags():
+        async def record_job(job, is_bulk):
+            flags[type(job)].append(is_bulk)
+            return JobOutput(None)
+
+        queues, flags = JobQueues(create_site(tmp_path).directory), {FilterJob: [], ReleaseJob: []}
+        queues.workers.execute_job = record_job
+        jobs = [FilterJob("", "", None), *(ReleaseJob("", "", number, 3, b"") for number in range(5))]
+        await asyncio.gather(*(queues.poll_job(job, QueueKey("labels"), 60) for job in jobs))
+        return flags
+
+    assert asyncio.run(list_bulk_flags()) == {FilterJob: [False], ReleaseJob: [True, True, False, False, False]}

@@ -1,5 +1,6 @@
 """One flipped bit in each kind of file that a site stores, in each copy."""
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -26,6 +27,7 @@ from fedmatch.site.storage.datasets import delete_columns, get_dataset_directori
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.replays import create_loss_error, write_replay_failures
+from fedmatch.site.storage.results import read_record
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.tombstones import (
     DatasetRemoval,
@@ -82,7 +84,10 @@ class Site:
         contents = []
         for kind, name in (("labels", "label"), ("genes", self.linked_gene), ("genes", self.source_gene)):
             request = create_release_request(self.run_id, self.version, "rna", kind, (name,))
-            contents.append(compute_output(self.layout.directory, ReleaseJob("cells", self.digest, request, 3)).result)
+            job = ReleaseJob(
+                "cells", self.digest, request, 3, msgspec.msgpack.encode(read_record(self.layout, self.run_id))
+            )
+            contents.append(compute_output(self.layout.directory, job).result)
             assert isinstance(contents[-1], ReleaseContent), contents[-1]
         assert compute_output(self.layout.directory, FilterJob("cells", self.digest, FILTER)).result is None
         masks = ColumnStore(self.layout, self.digest, "cells").read_masks(FILTER)

@@ -12,7 +12,7 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Rejected, ReleasePending
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.site.daemon.workers.job_pool import JobWorkerPool
-from fedmatch.site.daemon.workers.jobs import Job, JobOutput
+from fedmatch.site.daemon.workers.jobs import Job, JobOutput, ReleaseJob
 from fedmatch.site.storage.catalog import find_version
 from fedmatch.site.storage.layout import load_layout
 
@@ -20,6 +20,8 @@ _WAIT_SECONDS = 1.0
 _MAX_QUEUE_LENGTH = 256
 _ABANDONMENT_SECONDS = 30.0
 """A job that nobody has polled for this long loses its turn."""
+_MIN_BACKLOG_COUNT = 4
+"""While this many releases are unfinished, they have the lowest CPU priority, like a large one."""
 _RETENTION_SECONDS = 60.0
 """How long a result waits for the next poll."""
 
@@ -101,4 +103,9 @@ class JobQueues:
             if time.monotonic() - state.poll_time > _ABANDONMENT_SECONDS:
                 self._forget_job(job, state)
                 return JobOutput(Rejected("busy", "the job was abandoned before its turn"))
-            return await self.workers.execute_job(job, is_large=state.queue.is_large)
+            is_bulk = state.queue.is_large or (isinstance(job, ReleaseJob) and self._has_backlog())
+            return await self.workers.execute_job(job, is_bulk=is_bulk)
+
+    def _has_backlog(self) -> bool:
+        release_count = sum(isinstance(job, ReleaseJob) and not item.task.done() for job, item in self._states.items())
+        return release_count >= _MIN_BACKLOG_COUNT

@@ -107,7 +107,9 @@ class ReleaseHandler:
                 f"dataset {info.name} was superseded after the site's backup; its steward has to prepare it again"
             )
         is_cell_column = rules.is_cell_column(KINDS[request.kind].get_column(request))
-        return ReleaseJob(info.name, info.digest, allowed, rules.min_metacell_donors, is_cell_column), record
+        encoded_record = msgspec.msgpack.encode(msgspec.structs.replace(record, deliveries=()))
+        job = ReleaseJob(info.name, info.digest, allowed, rules.min_metacell_donors, encoded_record, is_cell_column)
+        return job, record
 
     async def _send_release(self, signed_release: Signed, signed_key: Signed, server: str) -> messages.SiteToServer:
         job, record = await asyncio.to_thread(self._authorize_request, signed_release, signed_key)

@@ -3,10 +3,13 @@
 import sys
 from pathlib import Path
 
+import msgspec
+
 from fedmatch.arrays import encode_arrays
 from fedmatch.atlas.populations import compute_table
 from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
 from fedmatch.protocol.messages import Rejected
+from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.releases.kinds import KINDS
@@ -16,7 +19,7 @@ from fedmatch.site.storage.atlases import create_atlas_store
 from fedmatch.site.storage.catalog import Registration, find_version
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout, load_layout
-from fedmatch.site.storage.results import read_record, read_stored_result
+from fedmatch.site.storage.results import read_stored_result
 from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
 from fedmatch.storage.limits import describe_memory_error
 
@@ -48,7 +51,7 @@ def _run_job(layout: SiteLayout, registration: Registration, job: Job) -> JobRes
         return None
     pooled_dataset = apply_donor_floor(layout, dataset, job.min_donor_count)
     sender = DatasetSender(layout, registration, pooled_dataset, is_cell_column=job.is_cell_column)
-    record = read_record(layout, job.request.run_id)
+    record = msgspec.msgpack.decode(job.encoded_record, type=RunRecord)
     try:
         result = read_stored_result(layout, record, dataset)
     except InputError as error:

@@ -17,8 +17,8 @@ from fedmatch.site.storage.layout import SiteLayout
 _LOGGER = logging.getLogger(__name__)
 _IDLE_SECONDS, _MAX_IDLE_COUNT = 30.0, 3
 """A worker's imports take a second, and an atlas sends it a job for each run, its summary and its map."""
-_NICENESS, _LARGE_JOB_NICENESS = 5, 10
-"""Of the process, and added to that for the threads of a large job."""
+_NICENESS, _BULK_NICENESS = 10, 9
+"""Of the process, like that of the runs' results, and added to that for the threads of a bulk job."""
 _MIN_STALL_TIMEOUT_SECONDS = 10.0
 """A worker that uses no CPU time for this long, and for the round deadline, is stopped or blocked."""
 _POLL_SECONDS = 1.0
@@ -37,11 +37,11 @@ class JobWorkerPool:
         self._idle_workers: dict[str, _IdleWorker] = {}
         """By the digest of their dataset, oldest first."""
 
-    async def execute_job(self, job: Job, *, is_large: bool) -> JobOutput:
+    async def execute_job(self, job: Job, *, is_bulk: bool) -> JobOutput:
         """Cancelling the call kills its worker, and so does a rejection."""
         worker, is_reusable = await self._take_worker(job.dataset_digest), False
         try:
-            worker.channel.send_message(messages.ExecuteJob(0, job, _LARGE_JOB_NICENESS * is_large))
+            worker.channel.send_message(messages.ExecuteJob(0, job, _BULK_NICENESS * is_bulk))
             output = await self._receive_output(worker)
             is_reusable = not isinstance(output.result, Rejected)
             return output

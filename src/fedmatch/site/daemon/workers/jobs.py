@@ -15,6 +15,8 @@ class ReleaseJob(msgspec.Struct, frozen=True, tag=True):
     request: ReleaseRequest
     min_donor_count: int
     """The policy's floor."""
+    encoded_record: bytes
+    """The run's, without its deliveries. To find it, the worker would have to read the site's whole log."""
     is_cell_column: bool = False
     """Whether the policy declares that the requested column describes cells."""
 
