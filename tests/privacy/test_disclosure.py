@@ -170,7 +170,8 @@ def test_clone_of_one_donor_is_not_recovered(consortium):
     highest_links = consortium.client.get_record(run.run_id).commits[-1].report.metrics["rna_population_links"]
     tables["report"] = np.eye(len(run.markers))[np.array(highest_links, int)]
     figures = {"dominated_share": (measure_dominated_share(run, get_donors(cells)), 0)}
-    figures["clone_cells_in_rows"] = (np.sum(run.cell_metacells[clone] < len(run.sent[-1]["direction_codes"])), 0)
+    is_in_rows = run.cell_metacells[clone] < len(run.sent[-1]["direction_codes"])
+    figures["clone_cells_in_rows"] = (np.sum(is_in_rows & run.is_counted[clone]), 0)
     for name, table in tables.items():
         table = table[:, [run.markers.index(probe) for probe in PROBES[1:]]].astype(float)
         statistics = [table.max(axis=0), table.std(axis=0), np.percentile(table, 95, axis=0)]

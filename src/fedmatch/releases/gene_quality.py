@@ -42,12 +42,16 @@ class SharedPopulations(NamedTuple):
     sizes: Array
     """Both count cells."""
     metacell_counts: Array
+    contributor_count: int
+    """The cells that enter the means. Those outside a sample do not."""
 
     @classmethod
     def read_dataset(cls, dataset: PreparedDataset) -> "SharedPopulations":
         sizes = np.diff(dataset.metacell_offsets[: dataset.shared_metacell_count + 1]).astype(np.float64)
         indices = np.unique(dataset.metacell_populations[: len(sizes)], return_inverse=True)[1]
-        return cls(indices, sizes, np.bincount(indices, sizes), np.bincount(indices))
+        return cls(
+            indices, sizes, np.bincount(indices, sizes), np.bincount(indices), len(dataset.find_contributing_cells())
+        )
 
     def average_values(self, values: Array) -> Array:
         """Return the float32 mean of each population's meta-cells."""
@@ -56,12 +60,12 @@ class SharedPopulations(NamedTuple):
 
 def compute_predictabilities(genes: PooledFeatures, shared: SharedPopulations) -> Array:
     """Return the uint8 number of whole steps in each gene's correlation with the means of the shared populations."""
-    (populations, sizes, population_sizes, _), cell_count = shared, int(shared.sizes.sum())
+    (populations, sizes, population_sizes, *_), cell_count = shared, int(shared.sizes.sum())
     sums = np.array([np.bincount(populations, means * sizes) for means in genes.values])
     differences = sums / population_sizes - sum_rows(sums)[:, None] / cell_count
     explained = sum_rows(differences * differences * population_sizes) / cell_count
     variances = np.maximum(np.square(genes.deviations, dtype=np.float64), explained)
-    chance_share = (len(population_sizes) - 1) / cell_count
+    chance_share = (len(population_sizes) - 1) / shared.contributor_count
     shares = np.maximum(explained / np.where(variances > 0, variances, 1) - chance_share, 0)
     return (PREDICTABILITY_STEP_COUNT * np.sqrt(shares)).astype(np.uint8)
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedmatch.datasets.floors import meets_floors
+from fedmatch.datasets.floors import PooledFeatures, meets_floors
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation import assignment, fitting, stored_order
 from fedmatch.datasets.preparation.prepare import prepare_dataset
@@ -11,6 +11,7 @@ from fedmatch.datasets.preparation.sampling import plan_sampling
 from fedmatch.datasets.prepared import verify_dataset
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.numerics.residuals import encode_residuals
+from fedmatch.releases.gene_quality import SharedPopulations, compute_predictabilities
 from tests.datasets.preparation.fixtures import (
     compute_purity,
     generate_counts,
@@ -171,3 +172,11 @@ def test_model_is_fitted_again_if_it_has_more_local_cells_than_a_donor_may_have_
     local_model_count = np.count_nonzero(dataset.cell_hashes[local_cells] < model_cell_count / CELL_COUNT * 2.0**64)
     assert local_model_count > 0 and (local_model_count > 5) == is_fitted_again
     assert list(map(len, fitted_cells)) == [CELL_COUNT, dataset.shared_cell_count][: 1 + is_fitted_again]
+
+
+def test_noise_is_not_predictable_although_few_cells_enter_the_means(tmp_path):
+    dataset = prepare_file(write_matrix(tmp_path, generate_counts(CELL_COUNT)[0]), metacell_count=30)
+    sizes = np.bincount(dataset.find_contributing_metacells() + 1)[1:]
+    means = np.random.default_rng(0).normal(size=(200, len(sizes))) / np.sqrt(sizes)
+    features = PooledFeatures(means, np.ones(len(means)), np.zeros(len(means), bool))
+    assert np.mean(compute_predictabilities(features, SharedPopulations.read_dataset(dataset)) > 0) < 0.25
