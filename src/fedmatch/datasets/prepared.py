@@ -59,6 +59,7 @@ class Description(msgspec.Struct, frozen=True, omit_defaults=True):
     lineages: DatasetLineages | None = None
     has_strict_floors: bool = False
     lineage_floor: LineageFloor | None = None
+    has_equal_weights: bool = False
 
     def compute_digest(self, secret: bytes, format_version: int = FORMAT_VERSION) -> str:
         content = msgspec.json.encode([format_version, self.split_checksums()[0]], order="sorted")
@@ -126,6 +127,8 @@ class PreparedDataset:
     """False without a donor floor, and if a release up to 0.3.0 prepared it. Releases must repeat the links' pools."""
     lineage_floor: LineageFloor | None
     """None without a donor floor, and if a release up to 0.4.0 prepared it."""
+    has_equal_weights: bool
+    """Whether the donors weigh the same in the means. False in the same cases."""
     linkable_values: Array
     metacell_components: Array
     neighbors: Array

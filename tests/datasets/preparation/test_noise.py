@@ -3,9 +3,10 @@ from dataclasses import replace
 import numpy as np
 import pandas as pd
 import pytest
+from scipy.optimize import brentq
 
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.preparation.noise import DonorNoise
+from fedmatch.datasets.preparation.noise import DonorNoise, compute_cell_weights
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.synthetic.sites import describe_pair
@@ -20,20 +21,38 @@ from tests.datasets.preparation.fixtures import (
 from tests.datasets.preparation.test_pooling import DONORS, generate_values, prepare_values
 
 
+def compute_donor_weights(cell_counts):
+    """Return weights of sum 1 that are equal, except where that would exceed three times a donor's share."""
+    limits = 3 * cell_counts / cell_counts.sum()
+    return np.minimum(limits, brentq(lambda weight: np.minimum(limits, weight).sum() - 1, 0, 1))
+
+
 def compute_additions(values, clusters, donors, background, normals):
     """Return each cell's `offset - d` of docs/preparation.md. Every intermediate has one element for each cell."""
     values = pd.Series(values)
-    by_cluster, by_stratum = values.groupby(clusters), values.groupby([clusters, donors])
-    deviations, counts = by_stratum.transform("mean") - by_cluster.transform("mean"), by_stratum.transform("size")
+    by_stratum = values.groupby([clusters, donors])
+    counts, weights = by_stratum.transform("size"), by_stratum.size().groupby(level=0).transform(compute_donor_weights)
+    weights = weights[list(zip(clusters, donors, strict=True))].to_numpy()
+    means = (values * weights / counts).groupby(clusters).transform("sum")
+    deviations = by_stratum.transform("mean") - means
     variances = np.square(values - by_stratum.transform("mean")).groupby(clusters).transform("mean")
-    levels = np.maximum(by_cluster.transform("mean") - background, 0)
+    levels = np.maximum(means - background, 0)
     gains = deviations.groupby(donors).transform("sum") / levels.groupby(donors).transform("sum")
     residuals = deviations - gains.fillna(0) * levels
     errors = (residuals / (1 + counts * residuals**2 / (9 * variances))).fillna(0)
-    terms = (
-        normals[donors] * (2 * deviations - 1.25 * errors) / np.maximum(1 - counts / by_cluster.transform("size"), 0.5)
-    )
-    return (terms.groupby(clusters).transform("mean") - deviations).to_numpy()
+    terms = normals[donors] * weights * (2 * deviations - 1.25 * errors) / np.maximum(1 - weights, 0.5)
+    return ((terms / counts).groupby(clusters).transform("sum") - deviations).to_numpy()
+
+
+def test_donors_weigh_the_same_unless_a_cell_would_count_over_three_times():
+    random = np.random.default_rng(0)
+    counts = random.geometric(random.choice([0.9, 0.3, 0.01], (200, 7))) - 1
+    counts[0], counts[1:, 0] = 0, counts[1:, 0] + 1
+    weights = compute_cell_weights(counts)
+    assert np.isfinite(weights).all()
+    shares = (weights * counts)[1:] / counts[1:].sum(axis=1, keepdims=True)
+    np.testing.assert_allclose(shares, list(map(compute_donor_weights, counts[1:])), atol=1e-9)
+    assert (shares.max(axis=1) <= counts[1:].max(axis=1) / counts[1:].sum(axis=1) + 1e-9).all()
 
 
 @pytest.mark.parametrize("value_scale", ["log", "scaled"])

@@ -215,6 +215,7 @@ def fit_sample(
     if floors.min_donor_count > 1:
         clusters = cluster_metacells(means[:shared_count], sizes, groups[:shared_count], len(plan.outcome.mixed))
         noise = DonorNoise(site_secret or secret, sample.donor_names, source.feature_names, clusters, sample.row_donors)
+        noise = noise._replace(has_equal_weights=rules == Rules.CURRENT)
         arrays["metacell_clusters"] = clusters
     metacells = Partition(sample.distinct.rows[partition.order], partition.offsets).get_metacells(source.cell_count)
     membership = create_membership(
@@ -268,6 +269,7 @@ def fit_sample(
         lineages=apply_lineage_floor(lineages, plan.outcome, options),
         noise_secret=noise.secret if noise else b"",
         has_strict_floors=has_strict_floors,
+        has_equal_weights=bool(noise and noise.has_equal_weights),
         lineage_floor=plan.outcome if has_strict_floors and rules == Rules.CURRENT else None,
     )
     arrays["cell_order"] = sample.input_rows[arrays["cell_order"]]

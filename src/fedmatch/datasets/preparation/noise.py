@@ -1,9 +1,10 @@
 """Donor-keyed noise, which keeps the difference of two datasets' means from describing one donor.
 
-In each cluster of meta-cells, a donor moves a feature's mean by its share of the cells times its deviation. The noise
-adds that term again, times a normal draw that depends only on the site's secret, the donor id and the feature name.
-Every dataset of the site uses the first acceptable draw of the same sequence, so subtracting datasets does not remove
-the noise, and averaging them removes little. See journal/prepare-noise.md.
+In each cluster of meta-cells, a donor moves a feature's mean by its weight times its deviation. The noise adds that
+term again, times a normal draw that depends only on the site's secret, the donor id and the feature name. Every dataset
+of the site uses the first acceptable draw of the same sequence, so subtracting datasets does not remove the noise, and
+averaging them removes little. See journal/prepare-noise.md. The donors' weights are as equal as their cells permit, so
+the difference of two clusters describes no donor either. See journal/donor-weights.md.
 """
 
 import hmac
@@ -23,6 +24,8 @@ from fedmatch.numerics.vectors import compute_mean
 CLUSTER_COUNT = 16
 MAX_RESCALED_CELL_COUNT = 1000
 """Larger datasets do not need `restore_scale`, whose steps would only make successive datasets less alike."""
+_MAX_CELL_WEIGHT = 3.0
+"""Relative to the plain mean of its cluster. It bounds the influence of a donor who has few cells there."""
 _NOISE_MULTIPLE = 2.0
 _SAMPLING_ERROR_MULTIPLE = 0.75
 """Two datasets cap different cells, which hides sampling errors too. With 0.5, their recovery exceeds r = 0.6."""
@@ -41,6 +44,8 @@ class DonorNoise(NamedTuple):
     """int32[shared meta-cell]"""
     donors: Array
     """int32[input row]: an index into `donor_names`."""
+    has_equal_weights: bool = True
+    """False if a release up to 0.4.0 prepared the dataset. A donor's weight is then its share of the cells."""
 
     def draw_normals(self, feature: int, draw_index: int = 0) -> Array:
         """Return a nearly standard normal value for each donor: the standardised sum of the 32 bytes of an HMAC."""
@@ -61,6 +66,8 @@ class Strata(NamedTuple):
     """The cell count of each stratum, with a row for each shared meta-cell."""
     cell_counts: Array
     """int64[cluster, donor]"""
+    cell_weights: Array
+    """float64[cluster, donor]: the weight of each of the stratum's cells. Their mean in a cluster is 1."""
 
 
 def cluster_metacells(centroids: Array, sizes: Array, mixed_groups: Array, group_count: int) -> Array:
@@ -75,6 +82,18 @@ def cluster_metacells(centroids: Array, sizes: Array, mixed_groups: Array, group
     return clusters
 
 
+def compute_cell_weights(cell_counts: Array) -> Array:
+    """Return `Strata.cell_weights`: all donors of a cluster weigh the same, except those limited by `_MAX_CELL_WEIGHT`.
+
+    No donor weighs more than the largest share of the cells, so the floors' limit on one donor still holds.
+    """
+    counts = np.sort(cell_counts, axis=1)
+    limited_weights = _MAX_CELL_WEIGHT * (counts.cumsum(axis=1) - counts)
+    # A column assumes that the donors before it are limited. Any wrong assumption leaves less to the others.
+    donor_weights = (counts.sum(axis=1, keepdims=True) - limited_weights) / np.arange(counts.shape[1], 0, -1)
+    return np.minimum(donor_weights.max(axis=1, keepdims=True) / np.maximum(cell_counts, 1), _MAX_CELL_WEIGHT)
+
+
 def create_strata(noise: DonorNoise, metacells: Array) -> Strata:
     metacells = np.where(metacells < len(noise.clusters), metacells, -1).astype(np.int32)
     is_shared, count = metacells >= 0, CLUSTER_COUNT * len(noise.donor_names)
@@ -83,7 +102,8 @@ def create_strata(noise: DonorNoise, metacells: Array) -> Strata:
     offsets = compute_offsets(np.bincount(keys // count))
     composition = Block(offsets, (keys % count).astype(np.int32), sizes.astype(np.float32))
     cell_counts = np.bincount(indices[is_shared], minlength=count).reshape(CLUSTER_COUNT, -1)
-    return Strata(metacells, indices, composition, cell_counts)
+    cell_weights = compute_cell_weights(cell_counts) if noise.has_equal_weights else np.ones(cell_counts.shape)
+    return Strata(metacells, indices, composition, cell_counts, cell_weights)
 
 
 @compile_inlined
@@ -115,15 +135,15 @@ def sum_strata(strata: Strata, blocks: Iterator[tuple[slice, Block]], caps: Arra
 
 
 @compile_kernel
-def _measure_strata(cell_counts: Array, sums: Array) -> tuple[Array, Array, Array]:
-    """Return each cluster's mean, its variance within donors, and the deviation of each of its donors."""
+def _measure_strata(cell_counts: Array, cell_weights: Array, sums: Array) -> tuple[Array, Array, Array]:
+    """Return each cluster's weighted mean, its variance within donors, and the deviation of each of its donors."""
     means, variances, deviations = np.zeros(CLUSTER_COUNT), np.zeros(CLUSTER_COUNT), np.zeros(cell_counts.shape)
     for cluster, counts in enumerate(cell_counts):
         first_stratum, cell_count = cluster * len(counts), max(counts.sum(), 1)
         for donor in range(len(counts)):
             total = sums[0, first_stratum + donor]
             deviations[cluster, donor] = total / max(counts[donor], 1)
-            means[cluster] += total / cell_count
+            means[cluster] += cell_weights[cluster, donor] * total / cell_count
             variances[cluster] += (
                 max(sums[1, first_stratum + donor] - total * deviations[cluster, donor], 0) / cell_count
             )
@@ -133,12 +153,13 @@ def _measure_strata(cell_counts: Array, sums: Array) -> tuple[Array, Array, Arra
 
 
 @compile_kernel
-def _compute_offsets(cell_counts: Array, levels: Array, variances: Array, deviations: Array, normals: Array) -> Array:
+def _compute_offsets(strata: Strata, levels: Array, variances: Array, deviations: Array, normals: Array) -> Array:
     """Return each cluster's offset. `levels` are the clusters' means above the background.
 
     A deviation is the donor's gain times the level, plus a residual. The calibration of links removes a gain, so only
     noise on the residuals costs accuracy. Those within their sampling error therefore get a lower multiple.
     """
+    cell_counts = strata.cell_counts
     offsets, cluster_sizes = np.zeros(CLUSTER_COUNT), cell_counts.sum(axis=1)
     for donor in range(len(normals)):
         total_deviation, total_level = 0.0, 0.0
@@ -151,7 +172,7 @@ def _compute_offsets(cell_counts: Array, levels: Array, variances: Array, deviat
             residual, tolerance = deviation - gain * levels[cluster], _SAMPLING_VARIANCE_FACTOR * variances[cluster]
             sampling_error = residual * tolerance / (tolerance + count * residual * residual) if tolerance else 0.0
             term = _NOISE_MULTIPLE * (deviation - sampling_error) + _SAMPLING_ERROR_MULTIPLE * sampling_error
-            share = count / max(cluster_sizes[cluster], 1)
+            share = strata.cell_weights[cluster, donor] * count / max(cluster_sizes[cluster], 1)
             offsets[cluster] += normals[donor] * share * term / max(1 - share, 0.5)
     return offsets
 
@@ -169,8 +190,8 @@ def compute_noise(strata: Strata, sums: Array, pools: Array, background: float, 
             for entry in range(row_offsets[metacell], row_offsets[metacell + 1]):
                 sums[0, indices[entry]] += sizes[entry] * background
                 sums[1, indices[entry]] += sizes[entry] * background * background
-    means, variances, deviations = _measure_strata(strata.cell_counts, sums)
-    offsets = _compute_offsets(strata.cell_counts, np.maximum(means - background, 0), variances, deviations, normals)
+    means, variances, deviations = _measure_strata(strata.cell_counts, strata.cell_weights, sums)
+    offsets = _compute_offsets(strata, np.maximum(means - background, 0), variances, deviations, normals)
     terms, additions = (offsets.reshape(-1, 1) - deviations).ravel(), np.zeros(len(pools))
     for metacell in range(len(pools)):
         addition = 0.0

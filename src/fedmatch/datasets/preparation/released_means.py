@@ -55,6 +55,7 @@ def _read_membership(dataset: PreparedDataset, rows: Array, order: Array, donors
     if dataset.metacell_clusters is not None and donors is not None:
         clusters = dataset.metacell_clusters[:]
         noise = DonorNoise(dataset.noise_secret, dataset.donor_names, dataset.feature_names, clusters, donors)
+        noise = noise._replace(has_equal_weights=dataset.has_equal_weights)
     metacells, neighbors = (
         dataset.find_contributing_metacells()[rows],
         dataset.neighbors[: dataset.shared_metacell_count],

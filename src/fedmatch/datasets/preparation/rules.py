@@ -10,7 +10,7 @@ class Rules(IntEnum):
     RELEASE_0_4 = 4
     """Adds the strict floors, and the unit of small genes."""
     CURRENT = 5
-    """Adds the mixed, the local and the admixed lineages, the sample, and the approximate search of landmarks."""
+    """Adds mixed, local and admixed lineages, the sample, the approximate search of landmarks, and equal weights."""
 
     def has_strict_floors(self, options: PrepareOptions) -> bool:
         return self >= Rules.RELEASE_0_4 and options.min_metacell_donors > 1
