@@ -1,6 +1,6 @@
-"""Recovers single donors from tables of population means, with and without the level factors. See ../release-levels.md.
+"""Recovers single donors from tables of population means. See ../release-levels.md and ../donor-weights.md.
 
-Usage, in the repository: PYTHONPATH=. python journal/experiments/level_factors.py [COHORT_COUNT]
+Usage, in the repository: PYTHONPATH=. python journal/experiments/level_factors.py [FIRST_SEED COHORT_COUNT]
 """
 
 import contextlib
@@ -17,10 +17,13 @@ import pandas as pd
 
 from fedmatch.releases.levels import compute_level_factors
 from fedmatch.site.storage.secret import load_site_secret
+from fedmatch.system import count_cores
 from tests.privacy.cohorts import COMMON_GENES, get_expression
 from tests.privacy.planted_donors import ADDED_DONOR, AXIS_COUNT, GENES, WITHDRAWN_DONOR, create_cohort
-from tests.privacy.test_profiles import Version, score_differences
+from tests.privacy.test_profiles import Version, score_differences, score_donors
 from tests.site.sites import create_site
+
+SCORES = {"difference": score_differences, "row": score_donors}
 
 
 def list_deviations(cells):
@@ -50,16 +53,22 @@ def measure_cohort(seed):
             load_site_secret(layout)
         selections = [cells.obs["donor_index"] != donor for donor in (ADDED_DONOR, None, WITHDRAWN_DONOR)]
         versions = [Version(layout, f"v{i}", cells[rows], "rna", 3) for i, rows in enumerate(selections)]
-        figures = {table: score_differences(versions, table) for table in ("profiles", "metacells")}
-        figures["row"], figures["row, other genes"] = max(score_best_row(v, list_deviations(v.cells)) for v in versions)
+        figures = {f"metacells, {name}": score(versions, "metacells") for name, score in SCORES.items()}
         strangers = list_deviations(create_cohort(seed + 1000))
-        figures["row, strangers"] = max(score_best_row(version, strangers)[0] for version in versions)
-        for version in versions:
-            version.tables["profiles"] /= compute_level_factors(version.dataset, list(version.tables["profiles"]))
-        return figures | {"profiles without factors": score_differences(versions, "profiles")}
+        for name, items in (("equal", versions), ("unequal", [item.copy_with_unequal_weights() for item in versions])):
+            figures[f"{name}, difference"] = score_differences(items, "profiles")
+            best_row = max(score_best_row(item, list_deviations(item.cells)) for item in items)
+            figures[f"{name}, row"], figures[f"{name}, row in other genes"] = best_row
+            best_row = max(score_best_row(item, strangers) for item in items)
+            figures[f"{name}, strangers"], figures[f"{name}, strangers in other genes"] = best_row
+            for item in items:
+                item.tables["profiles"] /= compute_level_factors(item.dataset, list(item.tables["profiles"]))
+            figures[f"{name}, difference without factors"] = score_differences(items, "profiles")
+        return figures
 
 
 if __name__ == "__main__":
-    with ProcessPoolExecutor(4) as executor:
-        table = pd.DataFrame(executor.map(measure_cohort, range(100, 100 + int((sys.argv[1:] or [64])[0]))))
+    first_seed, count = map(int, sys.argv[1:] or (100, 64))
+    with ProcessPoolExecutor(count_cores()) as executor:
+        table = pd.DataFrame(executor.map(measure_cohort, range(first_seed, first_seed + count)))
     print(table.agg(["mean", "max"]).round(2).T.assign(above_limit=(table > 0.6).sum()))

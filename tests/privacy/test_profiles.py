@@ -6,6 +6,8 @@ has to exceed its limit.
 
 import random
 from contextlib import nullcontext
+from copy import copy
+from dataclasses import replace
 from functools import cache, partial
 from itertools import pairwise
 from unittest import mock
@@ -27,7 +29,7 @@ from fedmatch.site.governance.policy import Rules
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.sender import DatasetSender
-from tests.privacy.cohorts import MARKER_GENES
+from tests.privacy.cohorts import COMMON_GENES, MARKER_GENES
 from tests.privacy.figures import DisclosureError, check_figures, correlate
 from tests.privacy.planted_donors import (
     ADDED_DONOR,
@@ -42,7 +44,8 @@ from tests.privacy.planted_donors import (
 from tests.site.sites import create_site
 
 SEED = 161
-"""Of 64 cohorts and site secrets, it is among those in which the noise alone hides a withdrawn donor least."""
+"""Of 64 cohorts and site secrets, it is among those in which the noise alone hides a withdrawn donor least, and in
+which a row shows a donor, if donors have the weights of release 0.4.0."""
 TABLES = "partner", "profiles", "metacells"
 RULES = Rules(released_gene_profiles=("*",), released_marker_profiles=("*",))
 
@@ -60,7 +63,8 @@ class Version:
         )
         registration = register_dataset(layout, name, str(path), options, thread_count=1)
         self.cells, self.dataset = cells, open_dataset(layout, registration.info.digest)
-        self.sender = DatasetSender(layout, registration, self.dataset)
+        self.create_sender = partial(DatasetSender, layout, registration)
+        self.sender = self.create_sender(self.dataset)
         self.tables = {table: self.release_table(table) for table in TABLES}
         self.labels = self.tables["profiles"].index
 
@@ -86,6 +90,14 @@ class Version:
         arrays = decode_arrays(content.arrays)
         labels = np.array([*content.label_names, ""])[arrays["labels"]]
         return pd.DataFrame(arrays["means"], labels, content.feature_names or names, float)
+
+    def copy_with_unequal_weights(self):
+        """Return it with the only table "profiles", as if release 0.4.0 had prepared the same meta-cells."""
+        version, dataset, names = copy(self), replace(self.dataset, has_equal_weights=False), COMMON_GENES
+        means = pd.DataFrame(self.create_sender(dataset).pool_genes(names).values.T, columns=names)
+        table = means.groupby(dataset.metacell_populations[: len(means)]).mean()
+        version.tables = {"profiles": table * compute_level_factors(dataset, names)}
+        return version
 
     def average_labels(self, table):
         """Return the mean of all rows, and that of each label. The partner learns the labels from a label transfer."""
@@ -138,11 +150,16 @@ def test_difference_of_two_versions_is_not_the_profile_of_the_changed_donor(case
         check_figures(correlation=(score_differences(versions, table), MAX_CORRELATION))
 
 
-def test_difference_exceeds_the_limit_without_the_level_factors(get_versions, monkeypatch):
-    for version in (versions := get_versions("rna", 3)):
-        table = version.tables["partner"]
-        monkeypatch.setitem(version.tables, "partner", table / compute_level_factors(version.dataset, list(table)))
-    assert score_differences(versions, "partner") > MAX_CORRELATION
+@pytest.fixture
+def unequal_versions(get_versions):
+    return [version.copy_with_unequal_weights() for version in get_versions("rna", 3)]
+
+
+def test_difference_exceeds_the_limit_without_the_level_factors(unequal_versions):
+    check_figures(correlation=(score_differences(unequal_versions, "profiles"), MAX_CORRELATION))
+    for version in unequal_versions:
+        version.tables["profiles"] /= compute_level_factors(version.dataset, COMMON_GENES)
+    assert score_differences(unequal_versions, "profiles") > MAX_CORRELATION
 
 
 @pytest.mark.parametrize("table", TABLES)
@@ -151,6 +168,27 @@ def test_no_row_or_axis_is_the_profile_of_the_clone(case, table):
     profile = compute_deviation(versions[1].cells, versions[1].cells.obs["label"] == "tumour")
     with expectation():
         check_figures(correlation=(score_rows(versions[1].tables[table][GENES].to_numpy(), [profile]), MAX_CORRELATION))
+
+
+def score_donors(versions, table):
+    """Return the best correlation of any donor with a row or an axis of any version."""
+    correlations = []
+    for version in versions:
+        donors = version.cells.obs["donor_index"]
+        profiles = [compute_deviation(version.cells, donors == donor) for donor in donors.unique()]
+        correlations.append(score_rows(version.tables[table][GENES].to_numpy(), profiles))
+    return max(correlations)
+
+
+@pytest.mark.parametrize("table", TABLES)
+def test_no_row_or_axis_is_the_profile_of_a_donor(case, table):
+    versions, expectation = case
+    with expectation():
+        check_figures(correlation=(score_donors(versions, table), MAX_CORRELATION))
+
+
+def test_best_row_exceeds_the_limit_without_equal_weights(unequal_versions):
+    assert score_donors(unequal_versions, "profiles") > MAX_CORRELATION
 
 
 @pytest.mark.parametrize("table", TABLES)
