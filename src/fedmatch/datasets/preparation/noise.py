@@ -17,9 +17,9 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.blocks import Block, compute_offsets
+from fedmatch.datasets.preparation.pools import sum_products
 from fedmatch.numerics.clustering import cluster_rows
 from fedmatch.numerics.kernels import compile_inlined, compile_kernel
-from fedmatch.numerics.vectors import compute_mean
 
 CLUSTER_COUNT = 16
 MAX_RESCALED_CELL_COUNT = 1000
@@ -63,7 +63,9 @@ class Strata(NamedTuple):
     indices: Array
     """int64[input row]"""
     composition: Block
-    """The cell count of each stratum, with a row for each shared meta-cell."""
+    """The cell count of each stratum, with a row for each of `composition_order`."""
+    composition_order: Array
+    """uint32: the shared meta-cells by their number of strata, so that the loops over those are predictable."""
     cell_counts: Array
     """int64[cluster, donor]"""
     cell_weights: Array
@@ -101,9 +103,10 @@ def create_strata(noise: DonorNoise, metacells: Array) -> Strata:
     keys, sizes = np.unique((metacells.astype(np.int64) * count + indices)[is_shared], return_counts=True)
     offsets = compute_offsets(np.bincount(keys // count))
     composition = Block(offsets, (keys % count).astype(np.int32), sizes.astype(np.float32))
+    order = np.argsort(np.diff(offsets), kind="stable")
     cell_counts = np.bincount(indices[is_shared], minlength=count).reshape(CLUSTER_COUNT, -1)
     cell_weights = compute_cell_weights(cell_counts) if noise.has_equal_weights else np.ones(cell_counts.shape)
-    return Strata(metacells, indices, composition, cell_counts, cell_weights)
+    return Strata(metacells, indices, composition.take_rows(order), order.astype(np.uint32), cell_counts, cell_weights)
 
 
 @compile_inlined
@@ -184,32 +187,32 @@ def compute_noise(strata: Strata, sums: Array, pools: Array, background: float, 
     Each cell gets its cluster's offset minus its donor's deviation. Without the second term, the deviations could be
     regressed out of the meta-cells' varying mixtures of donors.
     """
-    row_offsets, indices, sizes = strata.composition
-    for metacell in range(len(pools) if background else 0):
-        if pools[metacell] < 0:
-            for entry in range(row_offsets[metacell], row_offsets[metacell + 1]):
+    (row_offsets, indices, sizes), order = strata.composition, strata.composition_order
+    if background:
+        for row in np.argsort(order)[pools == 0]:
+            for entry in range(row_offsets[row], row_offsets[row + 1]):
                 sums[0, indices[entry]] += sizes[entry] * background
                 sums[1, indices[entry]] += sizes[entry] * background * background
     means, variances, deviations = _measure_strata(strata.cell_counts, strata.cell_weights, sums)
     offsets = _compute_offsets(strata, np.maximum(means - background, 0), variances, deviations, normals)
     terms, additions = (offsets.reshape(-1, 1) - deviations).ravel(), np.zeros(len(pools))
-    for metacell in range(len(pools)):
+    for row, metacell in enumerate(order):
         addition = 0.0
-        for entry in range(np.uint64(row_offsets[metacell]), np.uint64(row_offsets[metacell + 1])):
+        for entry in range(np.uint64(row_offsets[row]), np.uint64(row_offsets[row + 1])):
             addition += sizes[entry] * terms[np.uint32(indices[entry])]
         additions[metacell] = addition
     return additions
 
 
-def restore_scale(noisy_means: Array, means: Array, background: float) -> Array:
+def restore_scale(noisy_means: Array, means: Array, background: float, metacell_counts: Array) -> Array:
     """Multiply the signals of `noisy_means` by the power of `_SCALE_STEP` that brings them nearest to those of `means`.
 
     In a few hundred cells, the noise can halve or double a feature. The factor is one coarse number, so it leaves
     every donor's term as noisy as it was. See journal/bugs/small-dataset-genes.md.
     """
     signals, noisy_signals = np.maximum(means - background, 0), np.maximum(noisy_means - background, 0)
-    weights = np.square(signals / max(signals.max(), np.float32(1e-9)))
-    expected, actual, factor = compute_mean(weights * signals), compute_mean(weights * noisy_signals), 1.0
+    weights, factor = np.square(signals / max(signals.max(), np.float32(1e-9))) * metacell_counts, 1.0
+    expected, actual = sum_products(weights, signals), sum_products(weights, noisy_signals)
     for _ in range(_MAX_SCALE_STEP_COUNT):
         if factor * actual * math.sqrt(_SCALE_STEP) < expected:
             factor *= _SCALE_STEP
@@ -218,25 +221,16 @@ def restore_scale(noisy_means: Array, means: Array, background: float) -> Array:
     return noisy_means + (factor - 1) * noisy_signals
 
 
-@compile_kernel
-def _compute_power(values: Array) -> float:
-    """Return `compute_mean(np.square(values))`."""
-    total = 0.0
-    for value in values:
-        total += float(np.float32(value * value))
-    return float(np.float64(np.float32(total / len(values))))
-
-
-def select_draw(draws: Iterable[Array], means: Array, background: float) -> Array:
+def select_draw(draws: Iterable[Array], means: Array, background: float, metacell_counts: Array) -> Array:
     """Return the first of the noisy `draws` of `means` whose error is within the limit, or else the closest one.
 
     The limit is `_MAX_RELATIVE_ERROR` times the signal, both as root mean squares. With few donors, a draw can erase a
     feature. Clipping it would let two datasets be solved for `means`. See journal/bugs/noise-erases-gene.md.
     """
-    signal_power = _compute_power(np.maximum(means - background, 0))
+    signal_power = sum_products(np.square(np.maximum(means - background, 0)), metacell_counts)
     rejected = []
     for draw in draws:
-        error_power = _compute_power(draw - means)
+        error_power = sum_products(np.square(draw - means), metacell_counts)
         if error_power <= _MAX_RELATIVE_ERROR * _MAX_RELATIVE_ERROR * signal_power:
             return draw
         rejected.append((error_power, draw))

@@ -22,19 +22,22 @@ from fedmatch.datasets.preparation.noise import (
 from fedmatch.datasets.preparation.normalization import Normalization, normalize_block
 from fedmatch.datasets.preparation.pools import (
     Contributors,
+    PoolFloor,
+    Pools,
     Totals,
     add_value,
     average_pools,
     build_pools,
     cap_pools,
+    create_graph,
     create_totals,
     get_max_signal_ratio,
+    sum_group_signals,
     sum_products,
 )
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.numerics.kernels import compile_kernel
 from fedmatch.numerics.linear_algebra import sum_rows
-from fedmatch.numerics.vectors import sum_groups
 
 _BACKGROUND_CELL_COUNT = 1000
 _AVERAGED_RANK_OFFSETS = np.arange(-5, 6)
@@ -94,15 +97,27 @@ def create_membership(
 
 
 class PoolMeans(NamedTuple):
-    """One feature before the noise. Arrays have an element for each meta-cell, or for each shared one."""
+    """One feature, to which `Pooler.add_noise` adds the noise."""
 
-    values: Array
-    shifts: Array | None
+    pools: Pools
+    means: Array
+    """float32[pool]"""
     deviation: float
-    pools: Array
-    caps: Array
     group_signals: Array
     """float64[group]: the signal of all shared cells."""
+    local_means: Array = np.zeros(0, np.float32)
+    shifts: Array | None = None
+    """float64[meta-cell]"""
+
+    @property
+    def values(self) -> Array:
+        """float32[meta-cell]"""
+        return np.concatenate([self.means.take(self.pools.indices), self.local_means])
+
+    @property
+    def caps(self) -> Array:
+        """float32[shared meta-cell]; NaN where it is suppressed."""
+        return self.pools.caps.take(self.pools.indices)
 
 
 class Pooler:
@@ -111,54 +126,62 @@ class Pooler:
     def __init__(self, membership: Membership) -> None:
         metacells, groups, self._min_group_count, neighbors, self._noise, self._has_strict_floors = membership
         self.sizes, self.group_count = np.bincount(metacells[metacells >= 0]).astype(np.float64), int(groups.max()) + 1
-        self.shared_count, self._neighbors = len(neighbors), np.array(neighbors.T, np.uint32, order="C")
+        self.shared_count, self._graph = len(neighbors), create_graph(neighbors)
         self._shared_sizes = self.sizes[: self.shared_count]
-        self._shared_cell_count = int(self._shared_sizes.sum())
+        self.shared_cell_count = int(self._shared_sizes.sum())
         self.strata = None if self._noise is None else create_strata(self._noise, metacells)
+
+    def build_pools(self, contributors: Contributors, background: float) -> Pools:
+        """`contributors` has a record for each shared meta-cell, and is overwritten."""
+        floor = PoolFloor(background, self._min_group_count, self._has_strict_floors)
+        return build_pools(self._graph, contributors, floor, self._shared_sizes)
 
     def average_totals(self, totals: Totals, column: int, background: float, bounds: Array) -> PoolMeans:
         """`bounds` has the limits of clipping, or is empty. The `column` of `totals` may be overwritten."""
-        sums = np.ascontiguousarray(totals.sums[:, column])
-        keys, counts, signals = (np.ascontiguousarray(array[: self.shared_count, column]) for array in totals[1:])
-        largest, group_signals = keys.astype(np.float32), sum_groups(signals, np.zeros(len(signals), np.uint32), 1)[0]
-        contributors = Contributors(keys, counts, signals, background, self._min_group_count, self._has_strict_floors)
-        is_poolable = np.count_nonzero(group_signals) >= self._min_group_count
-        pools = build_pools(self._neighbors, contributors) if is_poolable else np.full(len(keys), -1, np.int32)
+        sums, local = np.ascontiguousarray(totals.sums[:, column]), slice(self.shared_count, None)
+        records = totals.contributors.keys[column :: totals.sums.shape[1]][: self.shared_count]
+        contributors = Contributors.view_records(np.ascontiguousarray(records))
+        largest = contributors.keys[:, : MIN_CONTRIBUTOR_COUNT - 1].astype(np.float32)
+        group_signals, pools = sum_group_signals(contributors), self.build_pools(contributors, background)
         clipped_means = sums[:, 2] / self.sizes if len(bounds) else None
-        caps = cap_pools(pools, largest, keys, bounds, sums)
-        backgrounds = (background, background * background, background)[: sums.shape[1]]
-        means, squares, *clipped = average_pools(pools, sums, self.sizes, backgrounds)
-        mean, square = (sum_products(item, self._shared_sizes) / self._shared_cell_count for item in (means, squares))
-        shifts = clipped[0] - clipped_means if clipped else None
+        cap_pools(pools, largest, bounds, sums)
+        local_means = sums[local].T / self.sizes[local]
+        backgrounds = background, background * background, background
+        means, squares, *clipped = map(partial(average_pools, pools), sums.T.copy(), backgrounds)
+        mean, square = (
+            sum_products(item[pools.indices], self._shared_sizes) / self.shared_cell_count for item in (means, squares)
+        )
+        shifts = np.append(clipped[0][pools.indices], local_means[2]) - clipped_means if clipped else None
         deviation = np.sqrt(max(square - mean * mean, 0))
-        return PoolMeans(means.astype(np.float32), shifts, deviation, pools, caps, group_signals)
+        return PoolMeans(
+            pools, means.astype(np.float32), deviation, group_signals, local_means[0].astype(np.float32), shifts
+        )
 
     def add_noise(self, pooled: PoolMeans, stratum_sums: Array, feature: int, background: float) -> None:
-        """Change the shared `pooled.values`. `stratum_sums` is the feature's element of `sum_strata`."""
-        means, noise, strata = pooled.values[: self.shared_count], self._noise, self.strata
+        """Change `pooled.means`. `stratum_sums` is the feature's element of `sum_strata`."""
+        pools, means, noise, strata = pooled.pools, pooled.means, self._noise, self.strata
         assert noise and strata
-        is_rescaled = self._has_strict_floors and self._shared_cell_count <= MAX_RESCALED_CELL_COUNT
+        is_rescaled = self._has_strict_floors and self.shared_cell_count <= MAX_RESCALED_CELL_COUNT
 
         def draw_means(draw_index: int) -> Array:
             normals = noise.draw_normals(feature, draw_index)
-            additions = compute_noise(strata, stratum_sums.copy(), pooled.pools, background, normals)
-            noisy_means = means + average_pools(pooled.pools, additions[:, None], self._shared_sizes, (0.0,))[0]
-            noisy_means = np.maximum(noisy_means, np.minimum(means, background))
-            return restore_scale(noisy_means, means, background) if is_rescaled else noisy_means
+            additions = compute_noise(strata, stratum_sums.copy(), pools.indices, background, normals)
+            noisy_means = np.maximum(means + average_pools(pools, additions, 0.0), np.minimum(means, background))
+            return restore_scale(noisy_means, means, background, pools.metacell_counts) if is_rescaled else noisy_means
 
         draws = map(draw_means, range(MAX_DRAW_COUNT if self._has_strict_floors else 1))
-        means[:] = select_draw(draws, means, background)
+        means[:] = select_draw(draws, means, background, pools.metacell_counts)
 
     def is_suppressed(self, pooled: PoolMeans, background: float) -> bool:
-        """Return whether the feature has a valid pool, but `pooled.values` keep too little of its signal.
+        """Return whether the feature has a valid pool, but `pooled.means` keep too little of its signal.
 
         A total that one donor dominates misses the floor itself, so it counts as too large without being compared.
         """
-        signals = np.maximum(pooled.values[: self.shared_count] - np.float32(background), 0)
-        retained, total = sum_products(signals, self._shared_sizes), sum_rows(pooled.group_signals[None])[0]
+        signals = np.maximum(pooled.means - np.float32(background), 0)
+        retained, total = sum_products(signals, pooled.pools.cell_counts), sum_rows(pooled.group_signals[None])[0]
         maximum = pooled.group_signals.max()
         is_dominated = maximum > get_max_signal_ratio(self._min_group_count) * (total - maximum)
-        return bool(pooled.pools.max(initial=-1) >= 0 and (is_dominated or retained < _MIN_RETAINED_SHARE * total))
+        return bool(len(pooled.means) > 1 and (is_dominated or retained < _MIN_RETAINED_SHARE * total))
 
 
 @compile_kernel
@@ -224,7 +247,9 @@ def average_features(
     def stack_values() -> Array:
         return np.array([feature.values for feature in features], np.float32).reshape(-1, metacell_count)
 
-    batch_size = max(1, _MAX_TOTALS_BYTES // (metacell_count * (28 + 8 * sum_count + 4 * pooler.group_count)))
+    batch_size = max(
+        1, _MAX_TOTALS_BYTES // (metacell_count * (32 + 8 * sum_count + 4 * max(pooler.group_count, _MIN_GROUP_COUNT)))
+    )
     for batch in split_range(feature_count, batch_size):
         features += workers.map_items(
             partial(average_feature, sum_batch(batch), batch.start), range(feature_count)[batch]

@@ -12,73 +12,108 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import MIN_CONTRIBUTOR_COUNT
-from fedmatch.numerics.kernels import compile_borrowing, compile_inlined, compile_kernel
+from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined, compile_kernel
+from fedmatch.numerics.vectors import sum_groups
 
 _MAX_SIGNAL_RATIO = 2
 """One donor's signal is at most this multiple of the other contributors' together."""
 _GROUP_MASK = 2**24 - 1
 _SIGNAL_MASK = 0x7FFF0000
 """Keeps 8 significant bits of a float32, so that sums of signals are exact, whatever the order of the rows."""
-
-
-class Totals(NamedTuple):
-    """Indexed by meta-cell and feature."""
-
-    sums: Array
-    """With a last index for the values, their squares and, if there are limits, the clipped values."""
-    largest: Array
-    """With a last index for the `MIN_CONTRIBUTOR_COUNT` largest nonzero values, descending and padded with -inf.
-
-    Each is a float32 that is widened to float64, and has its cell's group in the bits of `_GROUP_MASK`.
-    """
-    contributor_counts: Array
-    signals: Array
-    """With a last index for the group."""
-
-
-def create_totals(metacell_count: int, feature_count: int, sum_count: int, group_count: int) -> Totals:
-    shape = metacell_count, feature_count
-    return Totals(
-        np.zeros((*shape, sum_count)),
-        np.full((*shape, MIN_CONTRIBUTOR_COUNT), -np.inf),
-        np.zeros(shape, np.int32),
-        np.zeros((*shape, group_count), np.float32),
-    )
-
-
-@compile_inlined
-def _insert_value(largest: Array, row: int, column: int, value: float) -> None:
-    for rank in range(MIN_CONTRIBUTOR_COUNT):
-        previous = largest[row, column, rank]
-        largest[row, column, rank], value = max(previous, value), min(previous, value)
-
-
-@compile_inlined
-def _compute_signal(value: float, background: float) -> float:
-    signal = np.float32(max(np.float32(value) - np.float32(background), np.float32(0)))
-    return float(np.int32(signal.view(np.int32) & _SIGNAL_MASK).view(np.float32))
-
-
-@compile_inlined
-def add_value(totals: Totals, metacell: int, feature: int, group: int, value: float, background: float) -> None:
-    totals.sums[metacell, feature, 0] += value
-    totals.sums[metacell, feature, 1] += np.float64(value) * value
-    key = np.int64(np.float64(value).view(np.int64) | group).view(np.float64)
-    _insert_value(totals.largest, metacell, feature, key)
-    totals.contributor_counts[metacell, feature] += value > background
-    totals.signals[metacell, feature, group] += np.float32(_compute_signal(value, background))
+_COUNT, _SIZE, _SIGNALS = 6, 7, 8
+"""Columns of `Contributors.fields`."""
+_GROUPS_PER_BLOCK = 8
+"""Loops of a constant length are unrolled."""
+_UNAVAILABLE = 2**32 - 1
 
 
 class Contributors(NamedTuple):
-    """The fields of `Totals` for one feature, indexed by pool."""
+    """Two views of one record for each meta-cell or pool. With up to 8 groups of donors, a record is one cache line."""
 
-    largest: Array
-    """float64[pool, rank]"""
-    counts: Array
-    signals: Array
+    keys: Array
+    """float64[record, column]. It starts with the three largest nonzero values, descending and padded with -inf.
+
+    Each is a float32 that is widened to float64, and has its cell's group in the bits of `_GROUP_MASK`.
+    """
+    fields: Array
+    """float32[record, column]. After the keys: the numbers of contributors and meta-cells, and each group's signal."""
+
+    @classmethod
+    def view_records(cls, records: Array) -> "Contributors":
+        return cls(records, records.view(np.float32))
+
+
+class Totals(NamedTuple):
+    sums: Array
+    """float64[meta-cell, feature, kind]: the values, their squares and, if there are limits, the clipped values."""
+    contributors: Contributors
+    """With a record for each meta-cell and feature."""
+
+
+class PoolFloor(NamedTuple):
     background: float
     min_group_count: int
     validates_caps: bool
+
+
+class PoolGraph(NamedTuple):
+    """Both are uint32[rank, meta-cell]."""
+
+    neighbors: Array
+    new_neighbors: Array
+    """With the meta-cell itself where the first pass has already tried the edge from its other end."""
+
+
+class Pools(NamedTuple):
+    """The pools of one feature. Pool 0 stands for the suppressed meta-cells."""
+
+    indices: Array
+    """uint32[shared meta-cell]"""
+    caps: Array
+    """float32[pool]: the third largest value; NaN for pool 0."""
+    cell_counts: Array
+    metacell_counts: Array
+    """Both float64[pool]."""
+
+
+@compile_borrowing
+def _clear_records(contributors: Contributors) -> None:
+    keys, fields = contributors
+    for record in range(len(keys)):
+        keys[record, 0] = keys[record, 1] = keys[record, 2] = -np.inf
+        fields[record, _COUNT], fields[record, _SIZE] = 0, 1
+        for start in range(_SIGNALS, fields.shape[1], _GROUPS_PER_BLOCK):
+            for offset in range(_GROUPS_PER_BLOCK):
+                fields[record, np.uint32(start + offset)] = 0
+
+
+def create_contributors(record_count: int, group_count: int) -> Contributors:
+    column_count = _SIGNALS + -(-group_count // _GROUPS_PER_BLOCK) * _GROUPS_PER_BLOCK
+    contributors = Contributors.view_records(allocate_aligned((record_count, column_count // 2), np.float64))
+    _clear_records(contributors)
+    return contributors
+
+
+def create_totals(metacell_count: int, feature_count: int, sum_count: int, group_count: int) -> Totals:
+    sums = np.zeros((metacell_count, feature_count, sum_count))
+    return Totals(sums, create_contributors(metacell_count * feature_count, group_count))
+
+
+def create_graph(neighbors: Array) -> PoolGraph:
+    """`neighbors` is indexed by meta-cell and rank."""
+    neighbors, metacells = np.array(neighbors.T, np.uint32, order="C"), np.arange(len(neighbors), dtype=np.uint32)
+    new_neighbors = neighbors.copy()
+    for rank, row in enumerate(neighbors):
+        is_tried = (neighbors[:rank, row] == metacells).any(axis=0) | (row[row] == metacells) & (row < metacells)
+        new_neighbors[rank, is_tried] = metacells[is_tried]
+    return PoolGraph(neighbors, new_neighbors)
+
+
+@compile_inlined
+def compute_signal(value: float, background: float) -> float:
+    signal = np.float32(value) - np.float32(background)
+    signal = np.float32(signal if signal > 0 else np.float32(0))
+    return np.int32(signal.view(np.int32) & _SIGNAL_MASK).view(np.float32)  # type: ignore[return-value]
 
 
 @compile_inlined
@@ -88,14 +123,31 @@ def _insert_key(keys: tuple[float, float, float], key: float) -> tuple[float, fl
 
 
 @compile_inlined
-def _get_keys(largest: Array, pool: int) -> tuple[float, float, float]:
-    return largest[pool, 0], largest[pool, 1], largest[pool, 2]
+def _get_keys(keys: Array, record: int) -> tuple[float, float, float]:
+    return keys[record, 0], keys[record, 1], keys[record, 2]
 
 
 @compile_inlined
-def _merge_keys(largest: Array, first: int, second: int) -> tuple[float, float, float]:
-    keys = _insert_key(_get_keys(largest, first), largest[second, 0])
-    return _insert_key(_insert_key(keys, largest[second, 1]), largest[second, 2])
+def _merge_keys(keys: Array, first: int, second: int) -> tuple[float, float, float]:
+    return _insert_key(
+        _insert_key(_insert_key(_get_keys(keys, first), keys[second, 0]), keys[second, 1]), keys[second, 2]
+    )
+
+
+@compile_inlined
+def add_contributor(contributors: Contributors, record: int, group: int, value: float, background: float) -> None:
+    keys, fields = contributors
+    key = np.int64(np.float64(value).view(np.int64) | group).view(np.float64)
+    keys[record, 0], keys[record, 1], keys[record, 2] = _insert_key(_get_keys(keys, record), key)
+    fields[record, _COUNT] += np.float32(value > background)
+    fields[record, np.uint32(_SIGNALS + group)] += compute_signal(value, background)
+
+
+@compile_inlined
+def add_value(totals: Totals, metacell: int, feature: int, group: int, value: float, background: float) -> None:
+    totals.sums[metacell, feature, 0] += value
+    totals.sums[metacell, feature, 1] += np.float64(value) * value
+    add_contributor(totals.contributors, np.uint64(metacell * totals.sums.shape[1] + feature), group, value, background)
 
 
 @compile_kernel
@@ -104,139 +156,206 @@ def get_max_signal_ratio(min_group_count: int) -> int:
 
 
 @compile_inlined
-def _is_valid_union(contributors: Contributors, first: int, second: int) -> bool:
-    """Return whether the pools `first` and `second`, which may be the same, together meet the contributor floor."""
-    largest, counts, signals, background, min_group_count, validates_caps = contributors
-    is_pair = first != second
-    if counts[first] + counts[second] * is_pair < MIN_CONTRIBUTOR_COUNT:
-        return False
-    group_count, total, maximum = 0, 0.0, 0.0
-    for group in range(signals.shape[1]):
-        signal = signals[first, group] + signals[second, group]
-        group_count, total, maximum = group_count + (signal > 0), total + signal, max(maximum, signal)
-    ratio = get_max_signal_ratio(min_group_count)
-    is_valid = (group_count >= min_group_count) & (maximum <= ratio * (total - maximum))
-    if not (is_valid & validates_caps):
+def _is_valid_union(fields: Array, floor: PoolFloor, first: int, second: int, keys: tuple[float, float, float]) -> bool:
+    """Return whether the pools `first` and `second`, which may be the same, together meet the floor on donors.
+
+    `keys` are those of their union, which has enough contributors.
+    """
+    background, min_group_count, validates_caps = floor
+    is_pair, ratio = first != second, get_max_signal_ratio(min_group_count)
+    group_count, total, largest = 0, 0.0, np.float32(0)
+    for start in range(_SIGNALS, fields.shape[1], _GROUPS_PER_BLOCK):
+        for offset in range(_GROUPS_PER_BLOCK):
+            signal = fields[first, np.uint32(start + offset)] + fields[second, np.uint32(start + offset)]
+            group_count, total, largest = group_count + (signal > 0), total + signal, max(largest, signal)
+    is_valid = (group_count >= min_group_count) & (largest <= ratio * (total - largest))
+    cap = np.float64(compute_signal(keys[2], background))
+    excesses = compute_signal(keys[0], background) - cap, compute_signal(keys[1], background) - cap
+    # Most pools stay valid by a margin even if the cap lowers only the other groups.
+    remainder = total - largest - (excesses[0] + excesses[1]) * (2 - is_pair)
+    if not (is_valid & validates_caps & (largest > 0.99 * ratio * remainder)):
         return is_valid
-    keys = _merge_keys(largest, first, second) if is_pair else _get_keys(largest, first)
-    cap, total, maximum = _compute_signal(keys[2], background), 0.0, 0.0
-    excesses = _compute_signal(keys[0], background) - cap, _compute_signal(keys[1], background) - cap
     groups = np.float64(keys[0]).view(np.int64) & _GROUP_MASK, np.float64(keys[1]).view(np.int64) & _GROUP_MASK
-    for group in range(signals.shape[1]):
-        capped = np.float64(signals[first, group]) + signals[second, group] * is_pair
-        capped = capped - excesses[0] * (groups[0] == group) - excesses[1] * (groups[1] == group)
-        total, maximum = total + capped, max(maximum, capped)
+    total, maximum = 0.0, 0.0
+    for start in range(_SIGNALS, fields.shape[1], _GROUPS_PER_BLOCK):
+        for offset in range(_GROUPS_PER_BLOCK):
+            column, group = np.uint32(start + offset), start + offset - _SIGNALS
+            capped = np.float64(fields[first, column]) + fields[second, column] * is_pair
+            capped = capped - excesses[0] * (groups[0] == group) - excesses[1] * (groups[1] == group)
+            total, maximum = total + capped, max(maximum, capped)
     return maximum <= ratio * (total - maximum)
+
+
+@compile_inlined
+def _merge_records(contributors: Contributors, source: int, target: int, keys: tuple[float, float, float]) -> None:
+    fields = contributors.fields
+    contributors.keys[target, 0], contributors.keys[target, 1], contributors.keys[target, 2] = keys
+    fields[target, _COUNT] += fields[source, _COUNT]
+    fields[target, _SIZE] += fields[source, _SIZE]
+    for start in range(_SIGNALS, fields.shape[1], _GROUPS_PER_BLOCK):
+        for offset in range(_GROUPS_PER_BLOCK):
+            fields[target, np.uint32(start + offset)] += fields[source, np.uint32(start + offset)]
+
+
+class _Forest(NamedTuple):
+    """The state of a union-find over the meta-cells."""
+
+    parents: Array
+    is_valid: Array
+    """Of the pool, at its root."""
+    pending: Array
+    """Starts with the meta-cells that may still join a pool, in ascending order."""
 
 
 @compile_inlined
 def _find_root(parents: Array, metacell: int) -> int:
     root = parents[parents[metacell]]  # Most paths have at most two steps, which then need no branch.
     while parents[root] != root:
-        parents[root] = parents[parents[root]]
         root = parents[root]
-    parents[metacell] = root
     return root
 
 
 @compile_borrowing
-def _join_pools(
-    neighbors: Array, contributors: Contributors, parents: Array, sizes: Array, pending: Array, is_valid: Array
-) -> None:
-    largest, counts, signals = contributors.largest, contributors.counts, contributors.signals
-    rank_count, pending_count = len(neighbors), 0
-    for metacell in range(len(parents)):
-        pending[pending_count] = metacell
-        pending_count += counts[metacell] >= MIN_CONTRIBUTOR_COUNT
+def _validate_metacells(contributors: Contributors, floor: PoolFloor, is_valid: Array, candidates: Array) -> None:
+    count = np.uint64(0)
+    for metacell in range(len(is_valid)):
+        candidates[count] = metacell
+        count += np.uint64(contributors.fields[metacell, _COUNT] >= MIN_CONTRIBUTOR_COUNT)
+    for metacell in candidates[:count]:
+        keys = _get_keys(contributors.keys, metacell)
+        is_valid[metacell] = _is_valid_union(contributors.fields, floor, metacell, metacell, keys)
+
+
+@compile_inlined
+def _update_roots(forest: _Forest, pending_count: int, roots: Array) -> int:
+    """Drop the members of valid pools from `pending`. No parent follows its child, so one pass reaches every root."""
+    parents, is_valid, pending = forest
+    count = np.uint64(0)
     for metacell in pending[:pending_count]:
-        is_valid[metacell] = _is_valid_union(contributors, metacell, metacell)
-    pending_count = 0
-    for metacell in range(len(parents)):
-        pending[pending_count] = metacell
-        pending_count += not is_valid[metacell]
-    for step in range(2 * rank_count):
-        is_second_pass, members, pending_count = step >= rank_count, pending[:pending_count], 0
-        step_neighbors = neighbors[step % rank_count]
-        for metacell in members:
-            root, other = _find_root(parents, metacell), _find_root(parents, step_neighbors[metacell])
-            is_pending = ~is_valid[root] & ~(is_second_pass & (2 * counts[root] < sizes[root]))
-            pending[pending_count] = metacell
-            pending_count += is_pending
-            if not (is_pending & (other != root) & (is_valid[other] == is_second_pass)):
+        parents[metacell] = root = parents[parents[metacell]]
+        roots[metacell], pending[count] = root | _UNAVAILABLE * is_valid[root], metacell
+        count += np.uint64(not is_valid[root])
+    return count  # type: ignore[return-value]
+
+
+@compile_borrowing
+def _join_invalid_pools(
+    neighbors: Array, contributors: Contributors, floor: PoolFloor, forest: _Forest, roots: Array, candidates: Array
+) -> int:
+    """Return the number of pending meta-cells.
+
+    Joined pools stay joined and valid ones stay valid, so outdated `roots` can exclude most edges without a branch.
+    """
+    (parents, is_valid, pending), (keys, fields) = forest, contributors
+    pending_count, union_count = _update_roots(forest, np.uint64(len(parents)), roots), 0
+    for rank in range(len(neighbors)):
+        if 16 * union_count > pending_count:
+            pending_count, union_count = _update_roots(forest, pending_count, roots), 0
+        count = np.uint64(0)
+        for metacell in pending[:pending_count]:
+            candidates[count], other = metacell, roots[neighbors[rank, metacell]]
+            count += np.uint64((other != _UNAVAILABLE) & (other != roots[metacell]))
+        for metacell in candidates[:count]:
+            root, other = _find_root(parents, metacell), _find_root(parents, neighbors[rank, metacell])
+            if is_valid[root] | is_valid[other] | (root == other):
                 continue
-            is_union_valid = _is_valid_union(contributors, root, other)
-            if is_union_valid or not is_second_pass:
-                parents[root], is_valid[other] = other, is_union_valid
-                counts[other] += counts[root]
-                sizes[other] += sizes[root]
-                largest[other, 0], largest[other, 1], largest[other, 2] = _merge_keys(largest, other, root)
-                for group in range(signals.shape[1]):
-                    signals[other, group] += signals[root, group]
+            source, target = max(root, other), min(root, other)
+            union_keys = _merge_keys(keys, target, source)
+            if fields[source, _COUNT] + fields[target, _COUNT] >= MIN_CONTRIBUTOR_COUNT:
+                is_valid[target] = _is_valid_union(fields, floor, source, target, union_keys)
+            _merge_records(contributors, source, target, union_keys)
+            parents[source], union_count = target, union_count + 1
+    return _update_roots(forest, pending_count, roots)
+
+
+@compile_borrowing
+def _join_valid_pools(
+    neighbors: Array, contributors: Contributors, floor: PoolFloor, forest: _Forest, pending_count: int
+) -> None:
+    (parents, is_valid, pending), (keys, fields), count = forest, contributors, np.uint64(0)
+    for metacell in pending[:pending_count]:
+        pending[count], root = metacell, parents[metacell]
+        count += np.uint64(2 * fields[root, _COUNT] >= fields[root, _SIZE])
+    for rank in range(len(neighbors)):
+        members, count = pending[:count], np.uint64(0)
+        for metacell in members:
+            root, other = _find_root(parents, metacell), _find_root(parents, neighbors[rank, metacell])
+            pending[count] = metacell
+            count += np.uint64(not is_valid[root])
+            if is_valid[other] and not is_valid[root]:
+                union_keys = _merge_keys(keys, other, root)
+                if _is_valid_union(fields, floor, root, other, union_keys):
+                    _merge_records(contributors, root, other, union_keys)
+                    parents[root] = other
 
 
 @compile_kernel
-def build_pools(neighbors: Array, contributors: Contributors) -> Array:
-    """Return each meta-cell's pool, or -1 if it is suppressed. The arrays of `contributors` are overwritten.
-
-    `neighbors` is uint32[rank, meta-cell]. The first pass joins pools that both miss the floor, which keeps pools
-    small. It treats meta-cells without a contributor like any other, because otherwise a pool would show where its
-    contributors are. The second pass joins the rest to valid pools, unless they have so few contributors that the
-    background describes them better.
-    """
-    count = neighbors.shape[1]
-    parents, is_valid = np.arange(count, dtype=np.uint32), np.zeros(count, np.bool_)
-    _join_pools(neighbors, contributors, parents, np.ones(count, np.int32), np.empty(count + 1, np.uint32), is_valid)
-    pools = np.empty(count, np.int32)
-    for metacell in range(count):
-        root = _find_root(parents, metacell)
-        pools[metacell] = root if is_valid[root] else -1
-    return pools
-
-
-@compile_kernel
-def average_pools(pools: Array, sums: Array, sizes: Array, backgrounds: tuple[float, ...]) -> Array:
-    """Return float64[kind, meta-cell]: the pool's mean of each kind in `sums[meta-cell, kind]`, or else its background.
-
-    Meta-cells beyond `pools` get their own mean.
-    """
-    count, kind_count = len(pools), len(backgrounds)
-    totals, means = np.zeros((count + 1, kind_count + 1)), np.empty((kind_count, len(sums)))
-    for metacell in range(count):
-        pool = min(np.uint32(pools[metacell]), np.uint32(count))
-        for kind in range(kind_count):
-            totals[pool, kind] += sums[metacell, kind]
-        totals[pool, kind_count] += sizes[metacell]
-    totals[count, kind_count] = 1
-    for kind in range(kind_count):
-        totals[count, kind] = backgrounds[kind]
-    for metacell in range(count):
-        pool = min(np.uint32(pools[metacell]), np.uint32(count))
-        for kind in range(kind_count):
-            means[kind, metacell] = totals[pool, kind] / totals[pool, kind_count]
-    for metacell in range(count, len(sums)):
-        for kind in range(kind_count):
-            means[kind, metacell] = sums[metacell, kind] / sizes[metacell]
-    return means
+def _number_pools(forest: _Forest, keys: Array, sizes: Array) -> Pools:
+    parents, is_valid, roots = forest
+    numbers, count = np.empty(len(parents), np.uint32), np.uint64(0)
+    for metacell in range(len(parents)):
+        roots[count] = metacell
+        count += np.uint64(is_valid[metacell])
+        numbers[metacell] = count * is_valid[metacell]
+    caps, indices = np.full(int(count) + 1, np.nan, np.float32), np.empty(len(parents), np.uint32)
+    for index in range(len(caps) - 1):
+        caps[index + 1] = keys[roots[index], MIN_CONTRIBUTOR_COUNT - 1]
+    cell_counts, metacell_counts = np.zeros(len(caps)), np.zeros(len(caps))
+    for metacell in range(len(parents)):
+        parents[metacell] = root = _find_root(parents, metacell)
+        indices[metacell] = pool = numbers[root]
+        cell_counts[pool] += sizes[metacell]
+        metacell_counts[pool] += 1
+    return Pools(indices, caps, cell_counts, metacell_counts)
 
 
 @compile_kernel
-def cap_pools(pools: Array, largest: Array, pool_keys: Array, limits: Array, sums: Array) -> Array:
-    """Cap each pool's values at its third largest, in `sums[meta-cell, kind]`. Return each meta-cell's cap, or NaN.
+def build_pools(graph: PoolGraph, contributors: Contributors, floor: PoolFloor, sizes: Array) -> Pools:
+    """`contributors` are overwritten, and `sizes` has the number of cells of each meta-cell.
 
-    `largest` has the float32 values of the meta-cells, and `pool_keys` the keys of the pools.
+    Both passes visit the edges by rank. The first joins pools that both miss the floor, which keeps pools small. It
+    treats meta-cells without a contributor like any other, because otherwise a pool would show where its contributors
+    are. The second joins the rest to valid pools, unless they have so few contributors that the background describes
+    them better.
     """
-    caps = np.full(len(pools), np.nan, np.float32)
-    for metacell in range(len(pools)):
-        if pools[metacell] < 0:
-            continue
-        caps[metacell] = cap = np.float64(np.float32(pool_keys[np.uint32(pools[metacell]), MIN_CONTRIBUTOR_COUNT - 1]))
-        for rank in range(MIN_CONTRIBUTOR_COUNT - 1):
+    count = graph.neighbors.shape[1]
+    forest = _Forest(
+        np.arange(count, dtype=np.uint32), np.zeros(count, np.bool_), np.arange(count + 1, dtype=np.uint32)
+    )
+    roots, candidates = np.empty(count, np.uint32), np.empty(count + 1, np.uint32)
+    _validate_metacells(contributors, floor, forest.is_valid, candidates)
+    pending_count = _join_invalid_pools(graph.new_neighbors, contributors, floor, forest, roots, candidates)
+    _join_valid_pools(graph.neighbors, contributors, floor, forest, pending_count)
+    return _number_pools(forest, contributors.keys, sizes)
+
+
+def sum_group_signals(contributors: Contributors) -> Array:
+    """Return float64[group]."""
+    return sum_groups(contributors.fields[:, _SIGNALS:], np.zeros(len(contributors.fields), np.uint32), 1)[0]
+
+
+@compile_kernel
+def average_pools(pools: Pools, sums: Array, background: float) -> Array:
+    """Return float64[pool]: the mean for the `sums` of the meta-cells, or `background` for pool 0."""
+    totals = np.zeros(len(pools.caps))
+    for metacell, pool in enumerate(pools.indices):
+        totals[pool] += sums[metacell]
+    totals /= pools.cell_counts
+    totals[0] = background
+    return totals
+
+
+@compile_kernel
+def cap_pools(pools: Pools, largest: Array, limits: Array, sums: Array) -> None:
+    """Apply the caps to `sums[meta-cell, kind]`. `largest` has the two largest float32 values of each meta-cell."""
+    for metacell, pool in enumerate(pools.indices):
+        cap = np.float64(pools.caps[pool])
+        for rank in range(MIN_CONTRIBUTOR_COUNT - 1 if pool else 0):
             value = max(np.float64(largest[metacell, rank]), cap)
             sums[metacell, 0] -= value - cap
             sums[metacell, 1] -= value * value - cap * cap
             if len(limits):
                 sums[metacell, 2] -= min(max(value, limits[0]), limits[1]) - min(max(cap, limits[0]), limits[1])
-    return caps
 
 
 @compile_kernel

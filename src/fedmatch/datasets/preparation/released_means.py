@@ -9,38 +9,53 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import MAX_SHIFTED_BACKGROUND, PooledFeatures
 from fedmatch.datasets.preparation.blocks import Block, map_blocks
-from fedmatch.datasets.preparation.noise import DonorNoise, add_capped_value
+from fedmatch.datasets.preparation.noise import DonorNoise
 from fedmatch.datasets.preparation.normalization import get_normalization, normalize_block
 from fedmatch.datasets.preparation.pooling import Membership, Pooler, PoolMeans, create_membership
-from fedmatch.datasets.preparation.pools import Totals, add_value, create_totals
+from fedmatch.datasets.preparation.pools import (
+    Contributors,
+    Pools,
+    add_contributor,
+    compute_signal,
+    create_contributors,
+    sum_products,
+)
 from fedmatch.datasets.preparation.transposition import Column, ColumnFile, generate_column_files
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.preparation.zero_levels import ZeroLevels
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.kernels import compile_borrowing
 from fedmatch.numerics.linear_algebra import sum_rows
 
 _Result = TypeVar("_Result")
 
 
-@compile_kernel
-def _add_column(column: Column, cells: Array, groups: Array, background: float, totals: Totals, members: Array) -> None:
+@compile_borrowing
+def _add_column(
+    column: Column, cells: Array, groups: Array, background: float, contributors: Contributors, members: Array
+) -> None:
     """`cells` has each row's meta-cell and stratum. `members` gets those of the entries, for the second pass."""
     for entry in range(len(members)):
         row = np.uint32(column.rows[entry])
         members[entry, 0], members[entry, 1] = cells[row, 0], cells[row, 1]
     for entry in range(len(members)):
-        if members[entry, 0] >= 0:
-            group = groups[np.uint32(members[entry, 1])]
-            add_value(totals, members[entry, 0], 0, group, column.values[entry], background)
+        add_contributor(contributors, members[entry, 0], groups[members[entry, 1]], column.values[entry], background)
 
 
-@compile_kernel
-def _add_capped_column(values: Array, members: Array, caps: Array, sums: Array) -> None:
+@compile_borrowing
+def _add_capped_column(
+    values: Array, members: Array, pools: Pools, background: float, pool_sums: Array, stratum_sums: Array
+) -> None:
+    """A row of `stratum_sums` has the capped values, their squares, and the signals without caps or suppression."""
     for entry in range(len(members)):
-        if members[entry, 0] >= 0:
-            add_capped_value(sums, members[entry, 1], 0, values[entry], caps[np.uint32(members[entry, 0])])
+        pool, stratum, value = pools.indices[members[entry, 0]], members[entry, 1], values[entry]
+        cap = pools.caps[pool]
+        capped = np.float64(value if value < cap else cap) if pool else 0.0
+        pool_sums[pool] += capped
+        stratum_sums[stratum, 0] += capped
+        stratum_sums[stratum, 1] += capped * capped
+        stratum_sums[stratum, 2] += compute_signal(value, background)
 
 
 def _find_counted_rows(dataset: PreparedDataset) -> tuple[Array, Array]:
@@ -76,8 +91,13 @@ class _ColumnPooler:
         membership = _read_membership(dataset, self.input_rows, order, donors)
         self._pooler, is_shared = Pooler(membership), membership.metacells >= 0
         strata = self._pooler.strata.indices if self._pooler.strata else membership.groups
-        self._cells = np.stack([membership.metacells, strata], axis=1, dtype=np.int32)
-        self._stratum_groups = np.zeros(strata.max() + 1, np.uint32)
+        stratum_count = self._pooler.strata.cell_counts.size if self._pooler.strata else self._pooler.group_count
+        # A further meta-cell, which is suppressed, and a further stratum take the local cells.
+        self._cells = np.where(
+            is_shared, [membership.metacells, strata], [[self._pooler.shared_count], [stratum_count]]
+        )
+        self._cells = self._cells.T.astype(np.uint32, order="C")
+        self._stratum_groups = np.zeros(stratum_count + 1, np.uint32)
         self._stratum_groups[strata[is_shared]] = membership.groups[is_shared]
         self._backgrounds = backgrounds = np.zeros(len(dataset.feature_factors), np.float32)
         if dataset.feature_backgrounds is not None:
@@ -91,14 +111,21 @@ class _ColumnPooler:
             self._zero_levels = ZeroLevels(donors, is_shared)
 
     def _average_column(self, column: Column, feature: int, background: float) -> PoolMeans:
-        pooler, members = self._pooler, np.empty((len(column.rows), 2), np.int32)
-        totals = create_totals(pooler.shared_count, 1, 2, pooler.group_count)
-        _add_column(column, self._cells, self._stratum_groups, background, totals, members)
-        pooled = pooler.average_totals(totals, 0, background, np.zeros(0))
+        pooler, members = self._pooler, np.empty((len(column.rows), 2), np.uint32)
+        contributors = create_contributors(pooler.shared_count + 1, pooler.group_count)
+        _add_column(column, self._cells, self._stratum_groups, background, contributors, members)
+        pools = pooler.build_pools(contributors, background)
+        sums, stratum_sums = np.zeros(len(pools.caps)), np.zeros((len(self._stratum_groups), 3))
+        padded_pools = pools._replace(indices=np.append(pools.indices, np.uint32(0)))
+        _add_capped_column(column.values, members, padded_pools, background, sums, stratum_sums)
+        means, stratum_sums = np.append(background, sums[1:] / pools.cell_counts[1:]), stratum_sums[:-1].T.copy()
+        mean = sum_products(means, pools.cell_counts) / pooler.shared_cell_count
+        squares = sum_rows(stratum_sums[1:2])[0] + pools.cell_counts[0] * background * background
+        deviation = np.sqrt(max(squares / pooler.shared_cell_count - mean * mean, 0))
+        group_signals = np.bincount(self._stratum_groups[:-1], stratum_sums[2])
+        pooled = PoolMeans(pools, means.astype(np.float32), deviation, group_signals)
         if pooler.strata:
-            sums = np.zeros((pooler.strata.cell_counts.size, 1, 2))
-            _add_capped_column(column.values, members, pooled.caps, sums)
-            pooler.add_noise(pooled, sums[:, 0].T, feature, background)
+            pooler.add_noise(pooled, stratum_sums[:2], feature, background)
         return pooled
 
     def pool_column(self, column: Column, feature: int) -> PooledFeatures:
