@@ -229,7 +229,7 @@ def test_two_releases_do_not_reveal_an_added_donor(consortium):
 
 @pytest.fixture(scope="module")
 def addition_scores(tmp_path_factory):
-    """`score_donor_estimate` of an added donor for 16 site secrets. Links and releases read these means."""
+    """`score_donor_estimate` of an added donor for 17 site secrets. Links and releases read these means."""
     cells, scores, tmp_path = create_rna_cells(8, cells_per_donor=200), [], tmp_path_factory.mktemp("addition")
     cells[get_donors(cells) != 0].copy().write_h5ad(tmp_path / "first.h5ad")
     rename_and_reverse_cells(cells).write_h5ad(tmp_path / "second.h5ad")
@@ -242,7 +242,7 @@ def addition_scores(tmp_path_factory):
         shared_count = dataset.shared_metacell_count
         return np.append(values[:, :shared_count].mean(axis=1, dtype=float), 1) * dataset.metacell_offsets[shared_count]
 
-    for secret in (bytes([index]) * 32 for index in range(16)):
+    for secret in (bytes([index]) * 32 for index in (*range(16), 36)):  # The last is the first to exceed the limit.
         before = prepare_totals("first", secret)
         scores.append(score_donor_estimate(cells, before - prepare_totals("second", secret), before))
     return scores

@@ -67,7 +67,7 @@ def _read_means(dataset: PreparedDataset, sender: Sender, names: Sequence[str], 
     if dataset.side == "protein":  # Its stored pool means need no pass over the cells.
         rows = (dataset.linkable_features.index(name) for name in found)
         vectors = (dataset.linkable_values[row : row + 1][0, : len(shared.indices)] for row in rows)
-        values = np.column_stack([vector if has_metacells else shared.average_values(vector) for vector in vectors])
+        values = np.column_stack([vector if has_metacells else shared.sum_values(vector)[0] for vector in vectors])
         values, is_suppressed = values * compute_level_factors(dataset, found), np.zeros(len(found), bool)
     elif has_metacells:
         pooled = sender.pool_genes(found)

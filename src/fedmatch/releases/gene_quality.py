@@ -10,9 +10,10 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.floors import PooledFeatures
 from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.numerics.kernels import compile_borrowing
 from fedmatch.numerics.linear_algebra import sum_rows
+from fedmatch.numerics.vectors import freeze_array
 
 PREDICTABILITY_STEP_COUNT = 10
 _MIN_PREDICTABILITY = 0.2
@@ -35,6 +36,13 @@ class GeneQuality(NamedTuple):
 WITHHELD_QUALITY = GeneQuality("withheld", np.nan)
 
 
+@compile_borrowing
+def _add_to_populations(indices: Array, sizes: Array, values: Array, sums: Array) -> None:
+    for metacell, population in enumerate(indices):
+        sums[population, 0] += values[metacell]
+        sums[population, 1] += values[metacell] * sizes[metacell]
+
+
 class SharedPopulations(NamedTuple):
     indices: Array
     """The population of each shared meta-cell."""
@@ -48,23 +56,27 @@ class SharedPopulations(NamedTuple):
     @classmethod
     def read_dataset(cls, dataset: PreparedDataset) -> "SharedPopulations":
         sizes = np.diff(dataset.metacell_offsets[: dataset.shared_metacell_count + 1]).astype(np.float64)
-        indices = np.unique(dataset.metacell_populations[: len(sizes)], return_inverse=True)[1]
+        indices = np.unique(dataset.metacell_populations[: len(sizes)], return_inverse=True)[1].astype(np.uint32)
         return cls(
             indices, sizes, np.bincount(indices, sizes), np.bincount(indices), len(dataset.find_contributing_cells())
         )
 
-    def average_values(self, values: Array) -> Array:
-        """Return the float32 mean of each population's meta-cells."""
-        return (np.bincount(self.indices, values) / self.metacell_counts).astype(np.float32)
+    def sum_values(self, values: Array) -> tuple[Array, Array]:
+        """Return each population's float32 mean over its meta-cells, and its float64 sum over its cells."""
+        sums = np.zeros((len(self.sizes), 2))
+        _add_to_populations(self.indices, self.metacell_sizes, freeze_array(values, np.float32), sums)
+        return (sums[:, 0] / self.metacell_counts).astype(np.float32), sums[:, 1]
 
 
-def compute_predictabilities(genes: PooledFeatures, shared: SharedPopulations) -> Array:
-    """Return the uint8 number of whole steps in each gene's correlation with the means of the shared populations."""
-    (populations, sizes, population_sizes, *_), cell_count = shared, int(shared.sizes.sum())
-    sums = np.array([np.bincount(populations, means * sizes) for means in genes.values])
+def compute_predictabilities(sums: Array, deviations: Array, shared: SharedPopulations) -> Array:
+    """Return the uint8 number of whole steps in each gene's correlation with the means of the shared populations.
+
+    `sums` is float64[gene, population] from `sum_values`, and `deviations` are those of `PooledFeatures`.
+    """
+    population_sizes, cell_count = shared.sizes, int(shared.sizes.sum())
     differences = sums / population_sizes - sum_rows(sums)[:, None] / cell_count
     explained = sum_rows(differences * differences * population_sizes) / cell_count
-    variances = np.maximum(np.square(genes.deviations, dtype=np.float64), explained)
+    variances = np.maximum(np.square(deviations, dtype=np.float64), explained)
     chance_share = (len(population_sizes) - 1) / shared.contributor_count
     shares = np.maximum(explained / np.where(variances > 0, variances, 1) - chance_share, 0)
     return (PREDICTABILITY_STEP_COUNT * np.sqrt(shares)).astype(np.uint8)

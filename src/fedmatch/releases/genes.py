@@ -119,10 +119,12 @@ def compute_release(
     values = convert_values(_average_mutual_neighbors(means, dataset.neighbors[:], result["pair_metacells"]))
     is_released = (values != values[:1]).any(axis=0)
     values[:, ~is_released] = np.nan
+    shared = SharedPopulations.read_dataset(dataset)
+    sums = np.array([shared.sum_values(row)[1] for row in genes.values])
     arrays = {
         "values": values,
         "is_suppressed": (genes.is_suppressed & is_released).astype(np.uint8),
-        "predictabilities": compute_predictabilities(genes, SharedPopulations.read_dataset(dataset)) * is_released,
+        "predictabilities": compute_predictabilities(sums, genes.deviations, shared) * is_released,
     }
     return ReleaseContent(encode_arrays(arrays), version=CONTENT_VERSION)
 

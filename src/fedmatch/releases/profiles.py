@@ -41,8 +41,9 @@ def compute_profiles(sender: Sender, dataset: PreparedDataset, names: Sequence[s
     record_type = np.dtype([("means", "<f4", len(shared.sizes)), ("is_suppressed", "?"), ("predictability", "u1")])
 
     def summarize_feature(pooled: PooledFeatures) -> bytes:
-        qualities = pooled.is_suppressed[0], compute_predictabilities(pooled, shared)[0]
-        return np.array((shared.average_values(pooled.values[0]), *qualities), record_type).tobytes()
+        means, sums = shared.sum_values(pooled.values[0])
+        predictability = compute_predictabilities(sums[None], pooled.deviations, shared)[0]
+        return np.array((means, pooled.is_suppressed[0], predictability), record_type).tobytes()
 
     summaries = sender.summarize_features(f"profiles {CONTENT_VERSION}", summarize_feature, names)
     records = np.frombuffer(b"".join(summaries), record_type)

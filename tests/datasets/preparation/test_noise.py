@@ -22,8 +22,8 @@ from tests.datasets.preparation.test_pooling import DONORS, generate_values, pre
 
 
 def compute_donor_weights(cell_counts):
-    """Return weights of sum 1 that are equal, except where that would exceed three times a donor's share."""
-    limits = 3 * cell_counts / cell_counts.sum()
+    """Return weights of sum 1 that are equal, except where that would exceed twice a donor's share."""
+    limits = 2 * cell_counts / cell_counts.sum()
     return np.minimum(limits, brentq(lambda weight: np.minimum(limits, weight).sum() - 1, 0, 1))
 
 
@@ -41,10 +41,16 @@ def compute_additions(values, clusters, donors, background, normals):
     residuals = deviations - gains.fillna(0) * levels
     errors = (residuals / (1 + counts * residuals**2 / (9 * variances))).fillna(0)
     terms = normals[donors] * weights * (2 * deviations - 1.25 * errors) / np.maximum(1 - weights, 0.5)
-    return ((terms / counts).groupby(clusters).transform("sum") - deviations).to_numpy()
+    offsets = (terms / counts).groupby(clusters).transform("sum")
+    for donor in np.unique(donors):
+        rows = donors == donor
+        shares = pd.Series(weights * rows / counts).groupby(clusters).transform("sum")
+        weight, effect = shares.mean(), gains.fillna(0)[rows].mean() * np.minimum(levels, 2 * levels[rows].mean())
+        offsets += effect * (weight - shares + 2 * normals[donor] * (weight / (1 - weight) - shares / (1 - shares)))
+    return (offsets - deviations).to_numpy()
 
 
-def test_donors_weigh_the_same_unless_a_cell_would_count_over_three_times():
+def test_donors_weigh_the_same_unless_a_cell_would_count_more_than_twice():
     random = np.random.default_rng(0)
     counts = random.geometric(random.choice([0.9, 0.3, 0.01], (200, 7))) - 1
     counts[0], counts[1:, 0] = 0, counts[1:, 0] + 1

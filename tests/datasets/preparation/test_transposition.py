@@ -19,7 +19,7 @@ def test_columns_equal_the_matrix_and_no_file_takes_over_half_of_the_free_space(
     monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=free_bytes))
 
     def read_blocks(features):
-        return ((rows, compress_matrix(matrix[rows, features])) for rows in split_range(ROW_COUNT, 30))
+        return (compress_matrix(matrix[rows, features]) for rows in split_range(ROW_COUNT, 30))
 
     for start, file in transposition.generate_column_files(read_blocks, indices, ROW_COUNT, tmp_path):
         assert start == len(columns) and not list(tmp_path.iterdir())

@@ -123,6 +123,10 @@ class PackedSource(CellSource):
     @abstractmethod
     def read_group(self, index: int) -> Block: ...
 
+    def read_selected_rows(self, index: int, is_selected: Array) -> Block:
+        """`is_selected` has an element for each row of the group."""
+        return self.read_group(index).select_rows(is_selected)
+
     def read_rows(self, start: int, stop: int) -> csr_array:
         blocks, offsets = [compress_matrix(np.zeros((0, 0)))], self.group_offsets
         for index, first_row in enumerate(offsets[:-1]):
@@ -148,6 +152,29 @@ def read_block(source: CellSource, rows: slice) -> Block:
     )
 
 
+def _get_group_offsets(source: CellSource) -> Sequence[int]:
+    if isinstance(source, PackedSource):
+        return source.group_offsets
+    return [*range(0, source.cell_count, _get_block_row_count(source)), source.cell_count]
+
+
+def map_selected_rows(
+    source: CellSource, function: Callable[[Block], _Result], is_selected: Array, workers: Workers, stage: str
+) -> Iterator[_Result]:
+    """Like `map_blocks`, for blocks that have only the selected rows."""
+    offsets, step = _get_group_offsets(source), _get_block_row_count(source)
+
+    def map_group(index: int) -> list[_Result]:
+        rows = slice(*offsets[index : index + 2])
+        if isinstance(source, PackedSource):
+            group = source.read_selected_rows(index, is_selected[rows])
+        else:
+            group = read_block(source, rows).select_rows(is_selected[rows])
+        return [function(group.slice_rows(part)) for part in split_range(group.row_count, step)]
+
+    return chain.from_iterable(workers.map_items(map_group, range(len(offsets) - 1), stage))
+
+
 def map_blocks(
     source: CellSource, function: Callable[[slice, Block], _Result], workers: Workers, stage: str, first_row: int = 0
 ) -> Iterator[_Result]:
@@ -155,11 +182,7 @@ def map_blocks(
 
     Their boundaries depend on how `source` is stored. `function` must not change its block.
     """
-    step = _get_block_row_count(source)
-    if isinstance(source, PackedSource):
-        offsets = source.group_offsets
-    else:
-        offsets = [*range(0, source.cell_count, step), source.cell_count]
+    offsets, step = _get_group_offsets(source), _get_block_row_count(source)
 
     def map_group(index: int) -> list[_Result]:
         start, stop = offsets[index : index + 2]

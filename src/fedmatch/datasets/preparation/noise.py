@@ -3,8 +3,8 @@
 In each cluster of meta-cells, a donor moves a feature's mean by its weight times its deviation. The noise adds that
 term again, times a normal draw that depends only on the site's secret, the donor id and the feature name. Every dataset
 of the site uses the first acceptable draw of the same sequence, so subtracting datasets does not remove the noise, and
-averaging them removes little. See journal/prepare-noise.md. The donors' weights are as equal as their cells permit, so
-the difference of two clusters describes no donor either. See journal/donor-weights.md.
+averaging them removes little. See journal/prepare-noise.md. Each donor has the same weight in all clusters, so the
+difference of two clusters describes no donor either. See journal/donor-weights.md.
 """
 
 import hmac
@@ -20,12 +20,15 @@ from fedmatch.datasets.preparation.blocks import Block, compute_offsets
 from fedmatch.datasets.preparation.pools import sum_products
 from fedmatch.numerics.clustering import cluster_rows
 from fedmatch.numerics.kernels import compile_inlined, compile_kernel
+from fedmatch.numerics.linear_algebra import sum_rows
 
 CLUSTER_COUNT = 16
 MAX_RESCALED_CELL_COUNT = 1000
 """Larger datasets do not need `restore_scale`, whose steps would only make successive datasets less alike."""
-_MAX_CELL_WEIGHT = 3.0
+_MAX_CELL_WEIGHT = 2.0
 """Relative to the plain mean of its cluster. It bounds the influence of a donor who has few cells there."""
+_MAX_LEVEL_RATIO = 2.0
+"""A donor's gain stands in for its cells only up to this multiple of the mean level at which it was measured."""
 _NOISE_MULTIPLE = 2.0
 _SAMPLING_ERROR_MULTIPLE = 0.75
 """Two datasets cap different cells, which hides sampling errors too. With 0.5, their recovery exceeds r = 0.6."""
@@ -70,6 +73,8 @@ class Strata(NamedTuple):
     """int64[cluster, donor]"""
     cell_weights: Array
     """float64[cluster, donor]: the weight of each of the stratum's cells. Their mean in a cluster is 1."""
+    donor_weights: Array
+    """float64[donor]: its weight in the whole dataset. Empty without `DonorNoise.has_equal_weights`."""
 
 
 def cluster_metacells(centroids: Array, sizes: Array, mixed_groups: Array, group_count: int) -> Array:
@@ -105,8 +110,12 @@ def create_strata(noise: DonorNoise, metacells: Array) -> Strata:
     composition = Block(offsets, (keys % count).astype(np.int32), sizes.astype(np.float32))
     order = np.argsort(np.diff(offsets), kind="stable")
     cell_counts = np.bincount(indices[is_shared], minlength=count).reshape(CLUSTER_COUNT, -1)
-    cell_weights = compute_cell_weights(cell_counts) if noise.has_equal_weights else np.ones(cell_counts.shape)
-    return Strata(metacells, indices, composition.take_rows(order), order.astype(np.uint32), cell_counts, cell_weights)
+    cell_weights, donor_weights = np.ones(cell_counts.shape), np.zeros(0)
+    if noise.has_equal_weights:
+        cell_weights = compute_cell_weights(cell_counts)
+        donor_weights = sum_rows((cell_weights * cell_counts).T) / cell_counts.sum()
+    composition, order = composition.take_rows(order), order.astype(np.uint32)
+    return Strata(metacells, indices, composition, order, cell_counts, cell_weights, donor_weights)
 
 
 @compile_inlined
@@ -160,7 +169,8 @@ def _compute_offsets(strata: Strata, levels: Array, variances: Array, deviations
     """Return each cluster's offset. `levels` are the clusters' means above the background.
 
     A deviation is the donor's gain times the level, plus a residual. The calibration of links removes a gain, so only
-    noise on the residuals costs accuracy. Those within their sampling error therefore get a lower multiple.
+    noise on the residuals costs accuracy. Those within their sampling error therefore get a lower multiple. Where a
+    donor's cells give it another weight than in the whole dataset, its gain makes up the difference, with its noise.
     """
     cell_counts = strata.cell_counts
     offsets, cluster_sizes = np.zeros(CLUSTER_COUNT), cell_counts.sum(axis=1)
@@ -170,6 +180,7 @@ def _compute_offsets(strata: Strata, levels: Array, variances: Array, deviations
             total_deviation += cell_counts[cluster, donor] * deviations[cluster, donor]
             total_level += cell_counts[cluster, donor] * levels[cluster]
         gain = total_deviation / total_level if total_level else 0.0
+        max_level = _MAX_LEVEL_RATIO * total_level / max(cell_counts[:, donor].sum(), 1)
         for cluster in range(CLUSTER_COUNT):
             count, deviation = cell_counts[cluster, donor], deviations[cluster, donor]
             residual, tolerance = deviation - gain * levels[cluster], _SAMPLING_VARIANCE_FACTOR * variances[cluster]
@@ -177,6 +188,11 @@ def _compute_offsets(strata: Strata, levels: Array, variances: Array, deviations
             term = _NOISE_MULTIPLE * (deviation - sampling_error) + _SAMPLING_ERROR_MULTIPLE * sampling_error
             share = strata.cell_weights[cluster, donor] * count / max(cluster_sizes[cluster], 1)
             offsets[cluster] += normals[donor] * share * term / max(1 - share, 0.5)
+            if len(strata.donor_weights):
+                weight = strata.donor_weights[donor]
+                odds = weight / max(1 - weight, 0.5) - share / max(1 - share, 0.5)
+                term = gain * min(levels[cluster], max_level)
+                offsets[cluster] += term * (weight - share + _NOISE_MULTIPLE * normals[donor] * odds)
     return offsets
 
 

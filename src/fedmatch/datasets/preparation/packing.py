@@ -79,14 +79,27 @@ def pack_rows(block: Block, rows: Array) -> PackedRows:
     return PackedRows(lengths, codes, gaps[:gap_count].copy(), values[:value_count].copy())
 
 
+@compile_inlined
+def _count_escapes(codes: Array) -> tuple[np.uint32, np.uint32]:
+    gap_count = value_count = np.uint32(0)
+    for index in range(len(codes)):  # This one vectorises.
+        gap_count = np.uint32(gap_count + np.uint32(codes[index] & _ESCAPE == _ESCAPE))
+        value_count = np.uint32(value_count + np.uint32(codes[index] >= _ESCAPE << 4))
+    return gap_count, value_count
+
+
 @compile_borrowing
 def _unpack_entries(lengths: Array, codes: Array, steps: Array, values: Array, rows: Array, block: Block) -> None:
     """`steps` and `values` start with the meanings of the codes below `_ESCAPE`, so the loop needs no branch."""
     code_count, step_index, value_index = 0, np.uint64(0), np.uint64(0)
     for index in range(len(rows)):
-        features, row_values = block.features[block.offsets[rows[index]] :], block.values[block.offsets[rows[index]] :]
         row_codes, feature = codes[code_count : code_count + lengths[index]], -1
         code_count += len(row_codes)
+        if rows[index] < 0:
+            gap_count, value_count = _count_escapes(row_codes)
+            step_index, value_index = step_index + np.uint64(gap_count), value_index + np.uint64(value_count)
+            continue
+        features, row_values = block.features[block.offsets[rows[index]] :], block.values[block.offsets[rows[index]] :]
         for entry in range(len(row_codes)):
             gap, level = np.uint64(row_codes[entry] & _ESCAPE), np.uint64(row_codes[entry] >> 4)
             has_gap, has_value = np.uint64(gap == _ESCAPE), np.uint64(level == _ESCAPE)
@@ -96,11 +109,10 @@ def _unpack_entries(lengths: Array, codes: Array, steps: Array, values: Array, r
 
 
 def unpack_rows(parts: Sequence[PackedRows], rows: Array | None = None) -> Block:
-    """Return the rows of all `parts`. The int64 permutation `rows` has the row of the result for each of them."""
+    """Return the rows of all `parts`. The int64 `rows` has the row of the result for each of them, or -1 to skip it."""
     lengths = np.concatenate([part.lengths for part in parts])
     rows = np.arange(len(lengths)) if rows is None else rows
-    lengths[rows] = lengths.copy()
-    offsets, start = compute_offsets(lengths), 0
+    offsets, start = compute_offsets(lengths[rows >= 0][np.argsort(rows[rows >= 0], kind="stable")]), 0
     block = Block(offsets, np.empty(offsets[-1], np.int32), np.empty(offsets[-1], np.float32))
     for part in parts:
         steps = np.concatenate([_CODES, part.gaps], dtype=np.int32)

@@ -216,14 +216,17 @@ def _find_root(parents: Array, metacell: int) -> int:
 
 
 @compile_borrowing
-def _validate_metacells(contributors: Contributors, floor: PoolFloor, is_valid: Array, candidates: Array) -> None:
-    count = np.uint64(0)
+def _validate_metacells(contributors: Contributors, floor: PoolFloor, is_valid: Array, candidates: Array) -> int:
+    """Return the number of contributors."""
+    count, total = np.uint64(0), 0
     for metacell in range(len(is_valid)):
         candidates[count] = metacell
         count += np.uint64(contributors.fields[metacell, _COUNT] >= MIN_CONTRIBUTOR_COUNT)
+        total += int(contributors.fields[metacell, _COUNT])
     for metacell in candidates[:count]:
         keys = _get_keys(contributors.keys, metacell)
         is_valid[metacell] = _is_valid_union(contributors.fields, floor, metacell, metacell, keys)
+    return total
 
 
 @compile_inlined
@@ -323,9 +326,9 @@ def build_pools(graph: PoolGraph, contributors: Contributors, floor: PoolFloor, 
         np.arange(count, dtype=np.uint32), np.zeros(count, np.bool_), np.arange(count + 1, dtype=np.uint32)
     )
     roots, candidates = np.empty(count, np.uint32), np.empty(count + 1, np.uint32)
-    _validate_metacells(contributors, floor, forest.is_valid, candidates)
-    pending_count = _join_invalid_pools(graph.new_neighbors, contributors, floor, forest, roots, candidates)
-    _join_valid_pools(graph.neighbors, contributors, floor, forest, pending_count)
+    if _validate_metacells(contributors, floor, forest.is_valid, candidates) >= MIN_CONTRIBUTOR_COUNT:
+        pending_count = _join_invalid_pools(graph.new_neighbors, contributors, floor, forest, roots, candidates)
+        _join_valid_pools(graph.neighbors, contributors, floor, forest, pending_count)
     return _number_pools(forest, contributors.keys, sizes)
 
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import MAX_SHIFTED_BACKGROUND, PooledFeatures
-from fedmatch.datasets.preparation.blocks import Block, map_blocks
+from fedmatch.datasets.preparation.blocks import Block, map_selected_rows
 from fedmatch.datasets.preparation.noise import DonorNoise
 from fedmatch.datasets.preparation.normalization import get_normalization, normalize_block
 from fedmatch.datasets.preparation.pooling import Membership, Pooler, PoolMeans, create_membership
@@ -161,21 +161,19 @@ def map_pooled_features(
 ) -> Iterator[_Result]:
     """Yield `function` of each of the distinct features. Their values are what `linkable_values` would hold."""
     pooler = _ColumnPooler(dataset, source.feature_names)
-    normalization, input_rows = get_normalization(dataset), pooler.input_rows
+    normalization, is_counted = get_normalization(dataset), np.zeros(dataset.cell_count, bool)
+    is_counted[pooler.input_rows] = True
 
-    def normalize_rows(indices: Array, rows: slice, block: Block) -> tuple[slice, Block]:
-        counted = slice(*np.searchsorted(input_rows, np.array([rows.start, rows.stop], input_rows.dtype)).tolist())
-        if counted.stop - counted.start < block.row_count:
-            block = block.take_rows(input_rows[counted] - np.int64(rows.start))
-        return counted, normalize_block(block, normalization, indices)
-
-    def read_blocks(indices: Array) -> Iterator[tuple[slice, Block]]:
-        return map_blocks(source, partial(normalize_rows, indices), workers, "Reading features")
+    def read_blocks(indices: Array) -> Iterator[Block]:
+        normalize = partial(normalize_block, normalization=normalization, feature_indices=indices)
+        return map_selected_rows(source, normalize, is_counted, workers, "Reading features")
 
     def map_feature(columns: ColumnFile, start: int, index: int) -> _Result:
         return function(pooler.pool_column(columns.read_column(index), int(feature_indices[start + index])))
 
-    for start, columns in generate_column_files(read_blocks, feature_indices, len(input_rows), dataset.directory):
+    for start, columns in generate_column_files(
+        read_blocks, feature_indices, len(pooler.input_rows), dataset.directory
+    ):
         yield from workers.map_items(
             partial(map_feature, columns, start), range(columns.feature_count), "Pooling features"
         )

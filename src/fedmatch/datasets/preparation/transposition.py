@@ -66,9 +66,11 @@ class ColumnFile:
         """For each chunk, the byte offsets of its features."""
         self._entry_counts = np.zeros(feature_count, np.int64)
 
-    def write_blocks(self, blocks: Iterator[tuple[slice, Block]]) -> None:
+    def write_blocks(self, blocks: Iterator[Block]) -> None:
         chunk, counts, buffer = [], np.zeros_like(self._entry_counts), np.empty(0, _ENTRY)
-        for rows, block in blocks:
+        rows = slice(0, 0)
+        for block in blocks:
+            rows = slice(rows.stop, rows.stop + block.row_count)
             chunk.append((rows.start, block))
             _count_entries(block.features, counts)
             if (entry_count := counts.sum()) >= _ENTRIES_PER_CHUNK or rows.stop == self._row_count:
@@ -103,7 +105,7 @@ class ColumnFile:
 
 
 def generate_column_files(
-    read_blocks: Callable[[Array], Iterator[tuple[slice, Block]]],
+    read_blocks: Callable[[Array], Iterator[Block]],
     feature_indices: Array,
     row_count: int,
     temporary_directory: Path,

@@ -145,10 +145,15 @@ class StoredCells(PackedSource):
         return self._group_offsets
 
     def read_group(self, index: int) -> Block:
+        return self.read_selected_rows(
+            index, np.ones(self._group_offsets[index + 1] - self._group_offsets[index], bool)
+        )
+
+    def read_selected_rows(self, index: int, is_selected: Array) -> Block:
         reader, start, stop = self._blocks[index]
         parts, order = reader.read_block(reader.values_files, VALUES_FIELD, start, stop)
         rows = np.empty_like(order)
-        rows[order] = np.arange(len(order))
+        rows[order] = np.where(is_selected, np.cumsum(is_selected) - 1, -1)
         return unpack_rows(parts, rows)
 
     def iterate_cell_names(self) -> Iterator[pa.Array]:
