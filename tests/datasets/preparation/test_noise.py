@@ -22,8 +22,8 @@ from tests.datasets.preparation.test_pooling import DONORS, generate_values, pre
 
 
 def compute_donor_weights(cell_counts):
-    """Return weights of sum 1 that are equal, except where that would exceed twice a donor's share."""
-    limits = 2 * cell_counts / cell_counts.sum()
+    """Return weights of sum 1 that are equal, except where that would exceed 1.5 times a donor's share."""
+    limits = 1.5 * cell_counts / cell_counts.sum()
     return np.minimum(limits, brentq(lambda weight: np.minimum(limits, weight).sum() - 1, 0, 1))
 
 
@@ -50,7 +50,7 @@ def compute_additions(values, clusters, donors, background, normals):
     return (offsets - deviations).to_numpy()
 
 
-def test_donors_weigh_the_same_unless_a_cell_would_count_more_than_twice():
+def test_donors_weigh_the_same_unless_a_cell_would_exceed_its_limit():
     random = np.random.default_rng(0)
     counts = random.geometric(random.choice([0.9, 0.3, 0.01], (200, 7))) - 1
     counts[0], counts[1:, 0] = 0, counts[1:, 0] + 1

@@ -25,7 +25,7 @@ from fedmatch.numerics.linear_algebra import sum_rows
 CLUSTER_COUNT = 16
 MAX_RESCALED_CELL_COUNT = 1000
 """Larger datasets do not need `restore_scale`, whose steps would only make successive datasets less alike."""
-_MAX_CELL_WEIGHT = 2.0
+_MAX_CELL_WEIGHT = 1.5
 """Relative to the plain mean of its cluster. It bounds the influence of a donor who has few cells there."""
 _MAX_LEVEL_RATIO = 2.0
 """A donor's gain stands in for its cells only up to this multiple of the mean level at which it was measured."""

@@ -25,6 +25,8 @@ _COUNT, _SIZE, _SIGNALS = 6, 7, 8
 _GROUPS_PER_BLOCK = 8
 """Loops of a constant length are unrolled."""
 _UNAVAILABLE = 2**32 - 1
+_Index = int | np.uint64
+"""Kernels need no test for a negative index if it is unsigned."""
 
 
 class Contributors(NamedTuple):
@@ -123,7 +125,7 @@ def _insert_key(keys: tuple[float, float, float], key: float) -> tuple[float, fl
 
 
 @compile_inlined
-def _get_keys(keys: Array, record: int) -> tuple[float, float, float]:
+def _get_keys(keys: Array, record: _Index) -> tuple[float, float, float]:
     return keys[record, 0], keys[record, 1], keys[record, 2]
 
 
@@ -135,7 +137,7 @@ def _merge_keys(keys: Array, first: int, second: int) -> tuple[float, float, flo
 
 
 @compile_inlined
-def add_contributor(contributors: Contributors, record: int, group: int, value: float, background: float) -> None:
+def add_contributor(contributors: Contributors, record: _Index, group: int, value: float, background: float) -> None:
     keys, fields = contributors
     key = np.int64(np.float64(value).view(np.int64) | group).view(np.float64)
     keys[record, 0], keys[record, 1], keys[record, 2] = _insert_key(_get_keys(keys, record), key)
@@ -147,7 +149,8 @@ def add_contributor(contributors: Contributors, record: int, group: int, value: 
 def add_value(totals: Totals, metacell: int, feature: int, group: int, value: float, background: float) -> None:
     totals.sums[metacell, feature, 0] += value
     totals.sums[metacell, feature, 1] += np.float64(value) * value
-    add_contributor(totals.contributors, np.uint64(metacell * totals.sums.shape[1] + feature), group, value, background)
+    record = np.uint64(metacell * totals.sums.shape[1] + feature)
+    add_contributor(totals.contributors, record, group, value, background)
 
 
 @compile_kernel
@@ -174,7 +177,7 @@ def _is_valid_union(fields: Array, floor: PoolFloor, first: int, second: int, ke
     # Most pools stay valid by a margin even if the cap lowers only the other groups.
     remainder = total - largest - (excesses[0] + excesses[1]) * (2 - is_pair)
     if not (is_valid & validates_caps & (largest > 0.99 * ratio * remainder)):
-        return is_valid
+        return bool(is_valid)
     groups = np.float64(keys[0]).view(np.int64) & _GROUP_MASK, np.float64(keys[1]).view(np.int64) & _GROUP_MASK
     total, maximum = 0.0, 0.0
     for start in range(_SIGNALS, fields.shape[1], _GROUPS_PER_BLOCK):
@@ -230,7 +233,7 @@ def _validate_metacells(contributors: Contributors, floor: PoolFloor, is_valid: 
 
 
 @compile_inlined
-def _update_roots(forest: _Forest, pending_count: int, roots: Array) -> int:
+def _update_roots(forest: _Forest, pending_count: _Index, roots: Array) -> _Index:
     """Drop the members of valid pools from `pending`. No parent follows its child, so one pass reaches every root."""
     parents, is_valid, pending = forest
     count = np.uint64(0)
@@ -238,13 +241,13 @@ def _update_roots(forest: _Forest, pending_count: int, roots: Array) -> int:
         parents[metacell] = root = parents[parents[metacell]]
         roots[metacell], pending[count] = root | _UNAVAILABLE * is_valid[root], metacell
         count += np.uint64(not is_valid[root])
-    return count  # type: ignore[return-value]
+    return count
 
 
 @compile_borrowing
 def _join_invalid_pools(
     neighbors: Array, contributors: Contributors, floor: PoolFloor, forest: _Forest, roots: Array, candidates: Array
-) -> int:
+) -> _Index:
     """Return the number of pending meta-cells.
 
     Joined pools stay joined and valid ones stay valid, so outdated `roots` can exclude most edges without a branch.
@@ -273,7 +276,7 @@ def _join_invalid_pools(
 
 @compile_borrowing
 def _join_valid_pools(
-    neighbors: Array, contributors: Contributors, floor: PoolFloor, forest: _Forest, pending_count: int
+    neighbors: Array, contributors: Contributors, floor: PoolFloor, forest: _Forest, pending_count: _Index
 ) -> None:
     (parents, is_valid, pending), (keys, fields), count = forest, contributors, np.uint64(0)
     for metacell in pending[:pending_count]:
