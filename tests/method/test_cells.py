@@ -70,7 +70,7 @@ def check_cells(dataset, state, pair_metacells, masks):
     return expected, pairs
 
 
-@pytest.fixture(params=[1, 8])
+@pytest.fixture(params=[1, groups.MAX_GROUP_SIZE])
 def group_size(request, monkeypatch):
     if request.param > 1:
         monkeypatch.setattr(groups, "_MIN_GROUP_COUNT", 1)
@@ -105,7 +105,7 @@ def test_cells_lose_little_by_few_candidates_and_an_estimated_length(small_case,
 
 
 def test_groups_end_at_another_key_and_at_omitted_cells(monkeypatch):
-    monkeypatch.setattr(groups, "_MIN_GROUP_COUNT", 4)
+    monkeypatch.setattr(groups, "_MIN_GROUP_COUNT", 3)
     starts = 10 * np.r_[0:10, 11:15]
     offsets = groups.find_group_offsets(np.repeat([5, 6, 5], [1, 1, 12]), np.column_stack([starts, starts + 10]))
     assert offsets.tolist() == [0, 1, 2, 6, 10, 14]

@@ -64,7 +64,7 @@ class MethodParameters:
     """Of the number of populations that share a vote, by which it is divided; it protects rare lineages."""
     link_weight: float = 0.2
     """Of the populations' link similarity in a cell's choice."""
-    score_intercept: float = -3.75
+    score_intercept: float = -3.72
     score_similarity_slope: float = 3.0
     score_neighbor_slope: float = 1.55
     score_link_slope: float = 1.5

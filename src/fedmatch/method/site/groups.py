@@ -19,9 +19,9 @@ from fedmatch.method.site.lanes import (
 from fedmatch.numerics.kernels import compile_borrowing, compile_expanded
 from fedmatch.numerics.vectors import freeze_array
 
-MAX_GROUP_SIZE = 8
-_MIN_GROUP_COUNT = 7500
-"""A dataset with fewer meta-cells has groups of one."""
+MAX_GROUP_SIZE = 16
+_MIN_GROUP_COUNT = 3750
+"""A dataset with fewer than twice as many meta-cells has groups of one."""
 _MAX_COMPONENT_COUNT = 60
 
 VECTOR_TYPE = np.dtype([("words", np.int32, DIRECTION_WORD_COUNT), ("norm", np.float32)])
@@ -64,7 +64,7 @@ def find_group_offsets(keys: Array, bounds: Array) -> Array:
     is_first = np.r_[True, (keys[1:] != keys[:-1]) | (bounds[1:, 0] != bounds[:-1, 1])]
     starts = np.flatnonzero(is_first)
     lengths = np.diff(starts, append=len(keys))
-    counts = -(-lengths // min(-(-len(keys) // _MIN_GROUP_COUNT), MAX_GROUP_SIZE))
+    counts = -(-lengths // min(max(len(keys) // _MIN_GROUP_COUNT, 1), MAX_GROUP_SIZE))
     runs = np.repeat(np.arange(len(starts)), counts)
     positions = np.arange(len(runs)) - (np.cumsum(counts) - counts)[runs]
     return np.append(starts[runs] + positions * lengths[runs] // counts[runs], len(keys))
