@@ -23,6 +23,7 @@ LIBRARY_SETTINGS = {
 }
 """The environment of this product's processes. Each library reads its variable once, when it is imported."""
 _MAX_DEFAULT_THREADS = 8
+_HEAP_BLOCK_BYTES = 1 << 20
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 """Parameters of glibc's mallopt."""
@@ -68,8 +69,8 @@ def configure_allocator() -> None:
 
 
 def populate_heap(byte_count: int) -> None:
-    """Fault in pages for later arrays. After `configure_allocator`, under 32 MiB of them stay with the process."""
-    bytearray(byte_count)
+    """Fault in pages for later arrays. After `configure_allocator`, they stay with the process."""
+    [bytearray(_HEAP_BLOCK_BYTES) for _ in range(byte_count // _HEAP_BLOCK_BYTES)]
 
 
 def release_free_memory() -> None:

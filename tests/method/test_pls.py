@@ -52,7 +52,7 @@ def test_an_outlier_does_not_coarsen_the_other_scores():
     features = np.random.default_rng(0).normal(size=(100_000, 3)).astype(np.float32)
     features[:, 2] = 1000 * (np.arange(len(features)) == 0)
     block = Block(features, np.arange(len(features)))
-    scores = block.encode_scores(block.create_first_loadings(3))
+    scores = block.encode_scores(features, block.create_first_loadings(3))
     assert np.corrcoef(scores[:, 0], features[:, 0])[0, 1] > 0.99
 
 

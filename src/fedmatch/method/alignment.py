@@ -12,7 +12,7 @@ from fedmatch.numerics.linear_algebra import (
     orthonormalize_columns,
     sum_rows,
 )
-from fedmatch.numerics.vectors import average_columns, divide_safely, transform_rows
+from fedmatch.numerics.vectors import average_columns, divide_safely, multiply_columns
 
 _MIN_VARIANCE = 2e-3
 """Keeps a covariance positive definite although the penalty is rounded."""
@@ -37,7 +37,7 @@ def align_scores(scores: list[Array], penalties: list[Array] | None = None) -> A
     """
     joint, width = np.hstack(scores, dtype=np.float32), scores[0].shape[1]
     joint -= average_columns(joint)
-    moments = transform_rows(joint.T, joint).astype(np.float64) / len(joint)
+    moments = multiply_columns(joint, joint).astype(np.float64) / len(joint)
     covariances, cross = [moments[:width, :width], moments[width:, width:]], moments[:width, width:]
     whitenings = [np.eye(width)] * 2
     if penalties is not None:

@@ -78,11 +78,22 @@ SCORE_CODE = RowCode("score", 15)
 LINK_CODE = RowCode("link", 16)
 
 
+@compile_borrowing
+def _center_rows(values: Array, differences: Array, middles: Array) -> None:
+    for row in range(len(values)):
+        lowest = highest = values[row, 0]
+        for column in range(values.shape[1]):
+            lowest, highest = min(lowest, values[row, column]), max(highest, values[row, column])
+        middles[row] = middle = (lowest + highest) >> 1
+        for column in range(values.shape[1]):
+            differences[row, column] = values[row, column] - middle
+
+
 def pack_links(links: Array) -> Arrays:
     """Encode the int8 `links` as differences from the middle of each row's range."""
-    columns = np.ascontiguousarray(links.T, np.int16)
-    middles = (columns.min(axis=0) + columns.max(axis=0)) // 2
-    return LINK_CODE.pack_rows(links - middles[:, None]) | {"link_middles": middles.astype(np.int8)}
+    differences, middles = np.empty(links.shape, np.int16), np.empty(len(links), np.int8)
+    _center_rows(freeze_array(links, np.int8), differences, middles)
+    return LINK_CODE.pack_rows(differences) | {"link_middles": middles}
 
 
 def unpack_links(arrays: Arrays, link_count: int) -> Array:

@@ -16,8 +16,8 @@ _CELLS_PER_CHUNK = 160_000
 """With smaller chunks, threads mostly wait for the GIL; see journal/speed-sites.md."""
 _MAX_SKIPPED_CELL_COUNT = 1000
 """Cells that are farther apart are read one by one."""
-TERM_COUNT = 25
-"""Components per pass of the kernel. A constant lets the compiler keep the sums in registers."""
+TERM_COUNT = 10
+"""Components per pass of the kernel. That many stay in AVX2's registers; 25 take 40% longer."""
 
 
 class Components(Protocol):

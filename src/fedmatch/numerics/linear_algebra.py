@@ -7,7 +7,7 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.numerics.kernels import compile_borrowing, compile_kernel
-from fedmatch.numerics.vectors import compute_mean, divide_safely, transform_rows
+from fedmatch.numerics.vectors import compute_mean, divide_safely, multiply_columns
 
 _MAX_JACOBI_SWEEPS = 60
 
@@ -135,5 +135,5 @@ def invert_cholesky(matrix: Array) -> Array:
 
 def compute_whitening(centered: Array, ridge: float) -> Array:
     """Return the matrix that whitens `centered.T @ centered` after adding `ridge` times its mean eigenvalue."""
-    variances, axes = decompose_symmetric(transform_rows(centered.T, centered))
+    variances, axes = decompose_symmetric(multiply_columns(centered, centered))
     return divide_safely(axes, np.sqrt(np.maximum(variances, 0) + ridge * compute_mean(variances)))

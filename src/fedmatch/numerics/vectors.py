@@ -43,8 +43,20 @@ def average_groups(values: Array, groups: Array, group_count: int) -> Array:
     return (sum_groups(values, groups, group_count) / counts[:, None]).astype(np.float32)
 
 
+@compile_borrowing
+def _average_columns(values: Array, sums: Array, means: Array) -> None:
+    for row in range(len(values)):
+        for column in range(len(sums)):
+            sums[column] += values[row, column]
+    for column in range(len(sums)):
+        means[column] = sums[column] / max(len(values), 1)
+
+
 def average_columns(values: Array) -> Array:
-    return (sum_groups(values, np.zeros(len(values), np.uint32), 1)[0] / max(len(values), 1)).astype(np.float32)
+    """Return the float32 mean row, from a float64 sum in row order."""
+    means = np.empty(values.shape[1], np.float32)
+    _average_columns(freeze_array(values, np.float32), np.zeros(len(means)), means)
+    return means
 
 
 def compute_mean(values: Array) -> float:
@@ -149,4 +161,37 @@ def transform_rows(rows: Array, matrix: Array) -> Array:
     """Return `rows @ matrix` in float32, with a fixed operation order."""
     product = np.zeros((len(rows), matrix.shape[1]), np.float32)
     add_product(freeze_array(rows, np.float32), freeze_array(matrix, np.float32), product)
+    return product
+
+
+@compile_borrowing
+def _add_transposed_product(left: Array, right: Array, product: Array) -> None:
+    (height, width), whole_count = product.shape, len(left) - len(left) % 4
+    factors, values, sums = left.reshape(-1), right.reshape(-1), product.reshape(-1)
+    for inner in range(0, whole_count, 4):
+        for row in range(0, height - 1, 2):
+            upper, lower = (
+                _get_four(factors, inner * height + row, height),
+                _get_four(factors, inner * height + row + 1, height),
+            )
+            for column in range(width):
+                terms = _get_four(values, inner * width + column, width)
+                above, below = np.uint64(row * width + column), np.uint64((row + 1) * width + column)
+                sums[above], sums[below] = _add_four(sums[above], upper, terms), _add_four(sums[below], lower, terms)
+        for column in range(width * (height % 2)):
+            last, terms = (
+                _get_four(factors, (inner + 1) * height - 1, height),
+                _get_four(values, inner * width + column, width),
+            )
+            product[-1, column] = _add_four(product[-1, column], last, terms)
+    for inner in range(whole_count, len(left)):
+        for row in range(height):
+            for column in range(width):
+                product[row, column] += left[inner, row] * right[inner, column]
+
+
+def multiply_columns(left: Array, right: Array) -> Array:
+    """Return `transform_rows(left.T, right)`, in one pass over the rows and without a transposed copy."""
+    product = np.zeros((left.shape[1], right.shape[1]), np.float32)
+    _add_transposed_product(freeze_array(left, np.float32), freeze_array(right, np.float32), product)
     return product

@@ -8,7 +8,7 @@ from fedmatch.method.parameters import METHOD
 from fedmatch.method.sampling import get_round_sample_size
 from fedmatch.method.site.dataset import CalledDataset
 from fedmatch.method.site.restriction import Restriction
-from fedmatch.method.wire import decode_values, encode_values
+from fedmatch.method.wire import LINK_SCALE, decode_values, encode_values
 from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_power, compute_scalar_power
 from fedmatch.numerics.kernels import compile_borrowing
 from fedmatch.numerics.sampling import draw_sample
@@ -24,8 +24,10 @@ from fedmatch.protocol.spec import Spec
 
 _FRAME_FACTOR = 4
 _LINKS_PER_CHUNK = 8
+_LINK_ALIGNMENT = 32
 _STORED_SCALE = 2048
 """The int16 value of a calibrated link of 1."""
+_STORED_STEP = np.float32(1 / _STORED_SCALE)
 _MASS_SCALE = 64
 _GOLDEN_RATIO = 0.6180339887498949
 _MIN_NOISE_SHARE = 0.02
@@ -53,6 +55,35 @@ def _calibrate_values(values: Array, backgrounds: Array, ranges: Array, reliabil
             row[index] = (compute_scalar_power(position, _LINK_EXPONENT) - origin) * reliability
 
 
+@compile_borrowing
+def _encode_links(links: Array, slots: Array, centers: Array, factors: Array, codes: Array) -> None:
+    limit = np.float32(np.iinfo(np.int8).max)
+    for row in range(len(slots)):
+        values, target = links[slots[row]], codes[row]
+        for link in range(len(target)):
+            value = (np.float32(values[link]) * _STORED_STEP - centers[link]) * factors[link] * np.float32(LINK_SCALE)
+            target[link] = np.int32(min(max(np.rint(value), -limit), limit))
+
+
+@compile_borrowing
+def _average_powers(links: Array, slots: Array, centers: Array, is_squared: bool, sums: Array) -> None:
+    """Write the means of the `links` of `slots` minus `centers`, or of their squares, to the float64 zeros `sums`."""
+    for slot in slots:
+        values = links[slot]
+        for link in range(len(sums)):
+            value = np.float32(values[link]) * _STORED_STEP - centers[link]
+            sums[link] += value * value if is_squared else value
+    for link in range(len(sums)):
+        sums[link] /= len(slots)
+
+
+def _pad_links(values: Array) -> Array:
+    """Append zeros to the last axis, so that no kernel ends a row in scalar code."""
+    padded = np.zeros((*values.shape[:-1], values.shape[-1] + -values.shape[-1] % _LINK_ALIGNMENT), values.dtype)
+    padded[..., : values.shape[-1]] = values
+    return padded
+
+
 class Frame:
     """The first `4 * sample_size` slots.
 
@@ -73,7 +104,8 @@ class Frame:
         links, self.population_links, means = map(
             np.hstack, zip(*(self._calibrate_links(chunk) for chunk in chunks), strict=True)
         )
-        self._links = np.ascontiguousarray(links)
+        self._link_count = len(features)
+        self._links = _pad_links(links)
         levels = self._compute_levels(means, [indices[0] for indices in features])
         self.signatures = normalize_rows(
             compute_directions(levels, 1, 1e-6) + compute_first_directions(self.population_links)
@@ -91,17 +123,23 @@ class Frame:
 
     def get_links(self, slots: Array) -> Array:
         """Return the calibrated links of `slots`."""
-        return decode_values(self._links.take(slots, axis=0), _STORED_SCALE)
+        return decode_values(self._links.take(slots, axis=0)[:, : self._link_count], _STORED_SCALE)
+
+    def encode_links(self, slots: Array, state: Arrays) -> Array:
+        """Return the standardised links of `slots` as int8. `state` has the arrays of `fit_standardization`."""
+        codes = np.empty((len(slots), self._links.shape[1]), np.int8)
+        _encode_links(self._links, slots, _pad_links(state["link_centers"]), _pad_links(state["link_factors"]), codes)
+        return codes[:, : self._link_count]
 
     def fit_standardization(self, paired_slots: Array) -> Arrays:
         """Return the centre and the factor of each link on the pairs, whose composition is the same at both sites."""
-        reference = self.get_links(paired_slots)
-        centers = average_columns(reference)
-        reference -= centers
-        deviations = np.sqrt(average_columns(np.square(reference, out=reference)))
+        means, variances = np.zeros((2, self._links.shape[1]))
+        _average_powers(self._links, paired_slots, means.astype(np.float32), False, means)
+        _average_powers(self._links, paired_slots, centers := means.astype(np.float32), True, variances)
+        deviations = np.sqrt(variances[: self._link_count].astype(np.float32))
         deviations = np.sqrt(np.square(deviations) + METHOD.deviation_floor * METHOD.deviation_floor)
         factors = compute_power(_NOMINAL_DEVIATION / deviations, METHOD.deviation_exponent)
-        return {"link_centers": centers, "link_factors": factors}
+        return {"link_centers": centers[: self._link_count], "link_factors": factors}
 
     def _read_links(self, features: list[list[int]]) -> tuple[Array, Array]:
         """Sum the `features` of each link: their denoised values and populations' means, and their variances."""

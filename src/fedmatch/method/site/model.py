@@ -2,6 +2,7 @@
 
 import hmac
 from concurrent.futures import Executor
+from functools import cached_property
 
 import numpy as np
 
@@ -121,7 +122,7 @@ class SiteModel:
 
         return judge_selected_cells
 
-    @property
+    @cached_property
     def _calls(self) -> LineageCalls:
         return LineageCalls(self._dataset)
 

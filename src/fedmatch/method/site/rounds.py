@@ -106,14 +106,11 @@ class RoundModel:
     def _get_metacells(self, slots: Array) -> Array:
         return self.restriction.metacells.take(self._slot_order.take(slots))
 
-    def _create_block(self, pairs: Arrays) -> Block:
-        metacells = self._get_metacells(pairs["pivot_slots"])
-        return Block(self._dataset.smoothed_components.take(metacells, axis=0), pairs["pair_pivots"])
-
     def _exchange_scores(self, state: Arrays) -> Steps:
         """Fit the first model to the pairs of round 0, whose summary has no scores, from the leading components."""
-        block, partner_pivots = self._create_block(state), state["partner_pivots"]
-        own_scores = block.encode_scores(block.create_first_loadings(DIMENSION_COUNT))
+        features = self._dataset.smoothed_components.take(self._get_metacells(state["pivot_slots"]), axis=0)
+        block, partner_pivots = Block(features, state["pair_pivots"]), state["partner_pivots"]
+        own_scores = block.encode_scores(features, block.create_first_loadings(DIMENSION_COUNT))
         received = yield Message({"scores": own_scores}, False)
         partner_scores = get_array(received, "scores", np.int8, int(partner_pivots.max()) + 1, DIMENSION_COUNT)
         own_index, scores = SIDES.index(self._side), [partner_scores[partner_pivots]]
@@ -132,12 +129,11 @@ class RoundModel:
         }
 
     def _summarize_sample(self, slots: Array, state: Arrays) -> Arrays:
-        links = standardize_links(self._get_frame().get_links(slots), state)
         projection = create_projection(
             self._dataset.smoothed_components, state["mean"], SCORE_SCALE * state["loadings"]
         )
         return {
-            **pack_links(encode_values(links, LINK_SCALE, np.int8)),
+            **pack_links(self._get_frame().encode_links(slots, state)),
             **SCORE_CODE.pack_rows(compute_scores(projection, self._get_metacells(slots))),
             **{name: state[name] for name in ("correlations", "link_agreement", "penalty")},
             "weights": encode_block(state["weights"], np.int16),
@@ -152,22 +148,22 @@ class RoundModel:
 
     def _fit_pairs(self, round_index: int, slots: Array, assignment: Arrays) -> Arrays:
         """Return the state after an early round, whose summary had a row for each of `slots`."""
-        paired_slots = slots[get_indices(assignment, "pair_rows", len(slots))]
+        paired_slots = slots.take(get_indices(assignment, "pair_rows", len(slots)))
         if (pair_count := len(paired_slots)) == 0:
             raise InputError("the received array 'pair_rows' is empty")
-        pivot_slots, pair_pivots = np.unique(paired_slots, return_inverse=True)
-        pairs = {
-            "pivot_slots": encode_indices(pivot_slots, len(self._slot_order)),
-            "pair_pivots": encode_indices(pair_pivots, pair_count),
-        }
         state = self._get_frame().fit_standardization(paired_slots)
         state["link_agreement"] = get_array(assignment, "link_agreement", np.int16, len(self._spec.links))
         if round_index:
-            block = self._create_block(pairs)
+            block = Block(self._dataset.smoothed_components, self._get_metacells(paired_slots))
             loadings = block.fit_loadings(SCORE_CODE.unpack_rows(assignment, pair_count, DIMENSION_COUNT))
             correlations = get_indices(assignment, "correlations", FRACTION_SCALE + 1, DIMENSION_COUNT, np.int16)
             return state | block.create_model(loadings, correlations)
-        return state | pairs | {"partner_pivots": get_indices(assignment, "partner_pivots", pair_count, pair_count)}
+        pivot_slots, pair_pivots = np.unique(paired_slots, return_inverse=True)
+        return state | {
+            "pivot_slots": encode_indices(pivot_slots, len(self._slot_order)),
+            "pair_pivots": encode_indices(pair_pivots, pair_count),
+            "partner_pivots": get_indices(assignment, "partner_pivots", pair_count, pair_count),
+        }
 
     def _summarize_all(self, state: Arrays) -> tuple[Arrays, Populations]:
         """Return the final summary, and all populations, of which it holds the shared ones."""

@@ -21,12 +21,14 @@ from fedmatch.site.daemon.workers.channel import Channel
 from fedmatch.site.daemon.workers.failures import decode_failure, encode_failure
 from fedmatch.site.daemon.workers.jobs import JobOutput
 from fedmatch.site.daemon.workers.threads import ModelInputs, ThreadWorker
-from fedmatch.system import LAZY_IMPORT_LOCK, create_thread_pool, release_free_memory
+from fedmatch.system import LAZY_IMPORT_LOCK, create_thread_pool, populate_heap, release_free_memory
 
 _CreateView = Callable[[str], CalledDataset]
 _PRELOADED_FIELDS = sorted(set(dir(CalledDataset)) - {"cell_components"})
 """Only runs with a filter read the cells' components."""
 _PRELOADED_PART_COUNT = 64
+_HEAP_BYTES = 40 << 20
+"""About what a run of 2 million cells needs. In a virtual machine, its page faults would add a fifth to the first."""
 
 
 class WorkerService:
@@ -83,6 +85,7 @@ class WorkerService:
             with suppress(FedmatchError):  # A run on that dataset reports it.
                 await asyncio.to_thread(_preload_dataset, get_view, digest)
         gc.freeze()
+        populate_heap(_HEAP_BYTES)
         await self._threads.start_threads()
         self._channel.send_message(messages.Ready(NODE_VERSION))
 
