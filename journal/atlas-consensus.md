@@ -30,6 +30,28 @@ the same errors.
 The oracle gains 0.041, so no vote reaches the target on this split. The last row comes close, but gives a label to cells that
 every run's lineage check has left out. It was rejected.
 
+### Second attempt, with held-out splits
+
+Five further splits were defined before any was scored: two of tumours under the default floor, two of blood and the spleen.
+Each entry is the accuracy under the floor, and without it. The mean partner has 0.833 and 0.719, and held out 0.814 and 0.699.
+
+| Rule | Earlier splits | Held out | Macro recall, held out | AUROC, held out |
+|---|---|---|---|---|
+| **The vote** | 0.862; 0.775 | 0.880; 0.748 | 0.781; 0.521 | 0.864; 0.780 |
+| Each run's label model votes with all its probabilities | 0.867; 0.781 | 0.883; 0.759 | 0.790; 0.518 | 0.876; 0.771 |
+| Both votes together | 0.865; 0.780 | 0.882; 0.753 | 0.785; 0.520 | 0.871; 0.778 |
+| One model of the site, fitted to the vote's labels | 0.866; 0.780 | 0.889; 0.756 | 0.795; 0.508 | 0.890; 0.767 |
+| The second rule, also for matched cells whose labels are all withheld | 0.881 under the floor | 0.886; 0.760 | | |
+
+Weighting each partner's label by its agreement with the consensus gave 0.864 under the floor, and letting partners without that label abstain 0.862.
+
+The guess was that a soft vote would pass the oracle, which can only pick among the partners' labels. It gains 0.003 to 0.011, loses a little
+recall and AUROC without a floor, and needs a number for each cell and label in the export's temporary file. Most of the last row's gain comes from 4% of the RNA cells.
+Their new labels were 69% right on the split that suggested the rule, but 34% and 40% right on the held-out tumour and spleen.
+Labels for unmatched cells were under 40% right on average. A missing label is better than those, so the vote stays.
+
+The miss is a property of that split: its partners are unusually alike. The unchanged vote gains 0.066 under the floor on the held-out ones.
+
 A site computes the vote at each export instead of storing it. A stored consensus would need its own mirror, erasure and
 repair, and would go stale after a withdrawal.
 

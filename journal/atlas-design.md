@@ -77,7 +77,7 @@ The first tests killed chosen nodes at held messages. Random faults and a review
 
 | Gap | Options | Choice |
 |---|---|---|
-| A server with an old disk, and one that had missed a write, were a majority that hid a confirmed cancellation | Require servers that have heard from every site: one absent site and a restart would then block even `update --drop`. The two levels of runs: parts are pushed, so a pull does not show that a site has them | Two such servers, or all three. It covers any one loss, but less than the rule for runs |
+| A server with an old disk, and one that had missed a write, were a majority that hid a confirmed cancellation | Two servers that have heard from every site, or all three: that covered only one loss | [The catch-up rule](atlas-quorums.md) |
 | A site that lost both disks after an update paused the atlas for good. Its summary had its positions in the superseded version, which nobody recomputes | Align superseded versions again: their datasets may be withdrawn. Put the positions into the header: the researcher may not have them | Every site stores the rotation, and a repetition takes it from any of them |
 | A server that had regained only some parts aligned without the other runs | | It waits for all parts |
 
@@ -99,6 +99,17 @@ On 32 cores, with three servers and 24 shards, the 100 sites then took 190 s: 11
 site, a server and the client killed after 880 runs they took 207 s, with the same map and the same exports at the eight sites that were compared.
 An attempt to compare all 100 sites' exports ran out of time. A run cost 0.83 core-s at the sites, 0.19 at the servers and 0.17 at the shards,
 against 4.27, 0.25 and 0.20 in an atlas of 20 sites. That one was the installation's first, and its labels followed its runs by 18 s. Each was measured once.
+
+Three more costs were found afterwards:
+
+| Cost | Change |
+|---|---|
+| Every site compiled the label vote during its first atlas, beside the runs. With two small sites, the atlas took 21 s instead of 4.9 | `make kernels` lists the kernels of an atlas |
+| Every server holds every run, and its one loop took 0.065 core-s for each: 160 of the 190 s. All five holders announced each delivery of labels, which cost nine pulls, and a site's page repeats its recent records | The receiver sends the record once. With 20 sites, the three servers take 0.146 core-s a run instead of 0.193 |
+| A status computed the whole status of each unfinished run, for 6% of a server's time | Only the cause of a pause; now 2%. It is included in the figure above |
+
+What remains at a server is spread over its messages, so more servers are the remedy. A release worker takes 2.0 core-s for a million cells, of which
+1.6 are imports, once for each site and beside the runs; a transfer then takes 16 ms.
 
 The alignment takes 8 ms for each run, at 49 as at 400 runs. A scheduling pass still visits every unfinished run, but is limited to about a
 tenth of the server's time.
