@@ -32,5 +32,5 @@ without the progress causes a refusal instead of an earlier state.
 
 ## Checks
 
-`tests/simulator/cluster/test_atlas_quorums.py` has each case, and a seeded schedule that restores two of the nodes that have
-confirmed a cancellation. The random schedule now also requires that no status goes back, where it compared them only with commands.
+`tests/simulator/cluster/test_atlas_quorums.py` has each case, and restores two nodes of each smallest write quorum.
+Six random schedules of that kind had missed both of two planted bugs, and took longer. The random schedule now also requires that no status goes back, where it compared them only with commands.

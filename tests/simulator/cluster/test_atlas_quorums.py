@@ -1,15 +1,12 @@
 """No two lost disks hide what a reply about an atlas has shown, and absent sites block as little as that allows."""
 
-import asyncio
 from contextlib import suppress
-from random import Random
 
 import pytest
 
 from fedmatch.errors import UnavailableError
 from tests.simulator.cluster.atlases import simulate_without_shards
 from tests.simulator.cluster.consortium import SITES
-from tests.simulator.cluster.scenario import STEP_SECONDS
 
 SERVERS = "server-1", "server-2", "server-3"
 
@@ -138,35 +135,26 @@ def test_command_needs_three_servers_or_half_of_the_sites():
     simulate_without_shards(execute_schedule, 3)
 
 
-def simulate_two_losses(seed):
-    """Return whether a status was given before all nodes had returned."""
-    random, nodes, states = Random(seed), [*SERVERS, *SITES], []
-
+@pytest.mark.parametrize("losses", [SERVERS[:2], (SERVERS[0], SITES[0])])
+@pytest.mark.parametrize(
+    ("sites", "writers"),
+    [(SITES[:2], (*SERVERS[:2], SITES[0])), (SITES, (*SERVERS[:2], *SITES[:2])), (SITES, (*SERVERS, SITES[0]))],
+)
+def test_no_two_losses_in_a_smallest_write_quorum_hide_a_cancellation(sites, writers, losses):
     async def execute_schedule(scenario):
-        await scenario.call_client("submit_atlas", "immune", "label", datasets=SITES[: random.choice((2, 3))])
-        snapshots = await scenario.take_snapshots(*nodes)
-        while True:
-            await scenario.keep_running(*(writers := random.sample(nodes, random.choice((3, 4, 5)))))
+        await scenario.call_client("submit_atlas", "immune", "label", datasets=sites)
+        snapshots = await scenario.take_snapshots(*losses)
+        await scenario.keep_running(*writers)
+        await scenario.call_client("cancel_atlas", "immune")
+        scenario.kill_nodes(*writers)
+        await scenario.restart_nodes(*losses, snapshots=snapshots)
+        absent_nodes = [name for name in writers if name not in losses]
+        while absent_nodes:
+            await scenario.keep_running(*(name for name in (*SERVERS, *SITES) if name not in absent_nodes))
             with suppress(UnavailableError):
-                await scenario.call_client("cancel_atlas", "immune")
-                break
-        losses = random.sample(writers, 2)
-        scenario.kill_nodes(*losses)
-        for name in losses:
-            scenario.consortium.revert_to_snapshot(name, snapshots[name])
-        for step_index in range(3):
-            survivors = [name for name in writers if name not in losses and random.random() < 0.2 * step_index]
-            await scenario.keep_running(*losses, *survivors, *(name for name in nodes if name not in writers))
-            with suppress(UnavailableError):
-                states.append(await read_state(scenario))
-        assert set(states) <= {"cancelled"}
-        await scenario.keep_running(*nodes)
-        await asyncio.sleep(STEP_SECONDS)
+                assert await read_state(scenario) == "cancelled"
+            absent_nodes.pop()
+        await scenario.keep_running(*SERVERS, *SITES)
         assert await read_state(scenario) == "cancelled"
 
     simulate_without_shards(execute_schedule, 3)
-    return bool(states)
-
-
-def test_no_two_losses_among_the_confirming_nodes_hide_a_cancellation():
-    assert set(map(simulate_two_losses, range(6))) == {False, True}
