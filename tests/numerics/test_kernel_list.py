@@ -9,9 +9,11 @@ from fedmatch.numerics.kernel_list import list_cached_kernels
 CALL_KERNEL = """
 import numpy as np
 from fedmatch.datasets.preparation.blocks import Block, expand_block
+from fedmatch.method.site.groups import GroupEmbedder, Groups
 from fedmatch.numerics.vectors import sum_groups
 expand_block(Block(np.array([0, 1]), np.int32([0]), np.float32([1])), 1)
 sum_groups(np.ones((1, 1)), np.zeros(1), 1)
+GroupEmbedder(np.ones((1, 1)), np.ones(1), np.ones((1, 1))).embed_groups(Groups(np.arange(2), np.zeros((1, 2)), 0))
 """
 COMPILE_LIST = """
 import sys, msgspec
@@ -31,5 +33,5 @@ def test_list_gives_the_cache_files_that_the_calls_need(tmp_path):
         return sorted(path.name for path in (tmp_path / name).rglob("*.kernel"))
 
     expected = fill_cache("called", CALL_KERNEL)
-    assert len(expected) == 2
+    assert len(expected) == 3
     assert fill_cache("listed", COMPILE_LIST, msgspec.json.encode(list_cached_kernels(tmp_path / "called"))) == expected
