@@ -96,7 +96,7 @@ class Version:
         version, dataset, names = copy(self), replace(self.dataset, has_equal_weights=False), COMMON_GENES
         means = pd.DataFrame(self.create_sender(dataset).pool_genes(names).values.T, columns=names)
         table = means.groupby(dataset.metacell_populations[: len(means)]).mean()
-        version.tables = {"profiles": table * compute_level_factors(dataset, names)}
+        version.dataset, version.tables = dataset, {"profiles": table * compute_level_factors(dataset, names)}
         return version
 
     def average_labels(self, table):
@@ -168,6 +168,12 @@ def test_no_row_or_axis_is_the_profile_of_the_clone(case, table):
     profile = compute_deviation(versions[1].cells, versions[1].cells.obs["label"] == "tumour")
     with expectation():
         check_figures(correlation=(score_rows(versions[1].tables[table][GENES].to_numpy(), [profile]), MAX_CORRELATION))
+
+
+def test_level_factors_follow_the_largest_weight_and_not_the_largest_share(get_versions, unequal_versions):
+    for version, weight in ((get_versions("rna", 3)[1], 0.177), (unequal_versions[1], 0.25)):
+        logarithms = np.log(compute_level_factors(version.dataset, COMMON_GENES))
+        assert np.abs(logarithms).max() == pytest.approx(1.5 * weight, rel=0.03)
 
 
 def score_donors(versions, table):

@@ -5,8 +5,9 @@ import pandas as pd
 import pytest
 from scipy.optimize import brentq
 
+from fedmatch.datasets.donor_weights import compute_donor_weights
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.preparation.noise import DonorNoise, compute_cell_weights
+from fedmatch.datasets.preparation.noise import DonorNoise
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.synthetic.sites import describe_pair
@@ -21,7 +22,7 @@ from tests.datasets.preparation.fixtures import (
 from tests.datasets.preparation.test_pooling import DONORS, generate_values, prepare_values
 
 
-def compute_donor_weights(cell_counts):
+def find_equal_weights(cell_counts):
     """Return weights of sum 1 that are equal, except where that would exceed 1.5 times a donor's share."""
     limits = 1.5 * cell_counts / cell_counts.sum()
     return np.minimum(limits, brentq(lambda weight: np.minimum(limits, weight).sum() - 1, 0, 1))
@@ -31,7 +32,7 @@ def compute_additions(values, clusters, donors, background, normals):
     """Return each cell's `offset - d` of docs/preparation.md. Every intermediate has one element for each cell."""
     values = pd.Series(values)
     by_stratum = values.groupby([clusters, donors])
-    counts, weights = by_stratum.transform("size"), by_stratum.size().groupby(level=0).transform(compute_donor_weights)
+    counts, weights = by_stratum.transform("size"), by_stratum.size().groupby(level=0).transform(find_equal_weights)
     weights = weights[list(zip(clusters, donors, strict=True))].to_numpy()
     means = (values * weights / counts).groupby(clusters).transform("sum")
     deviations = by_stratum.transform("mean") - means
@@ -54,10 +55,10 @@ def test_donors_weigh_the_same_unless_a_cell_would_exceed_its_limit():
     random = np.random.default_rng(0)
     counts = random.geometric(random.choice([0.9, 0.3, 0.01], (200, 7))) - 1
     counts[0], counts[1:, 0] = 0, counts[1:, 0] + 1
-    weights = compute_cell_weights(counts)
+    weights = compute_donor_weights(counts, are_equal=True).cells
     assert np.isfinite(weights).all()
     shares = (weights * counts)[1:] / counts[1:].sum(axis=1, keepdims=True)
-    np.testing.assert_allclose(shares, list(map(compute_donor_weights, counts[1:])), atol=1e-9)
+    np.testing.assert_allclose(shares, list(map(find_equal_weights, counts[1:])), atol=1e-9)
     assert (shares.max(axis=1) <= counts[1:].max(axis=1) / counts[1:].sum(axis=1) + 1e-9).all()
 
 

@@ -16,17 +16,15 @@ import msgspec
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.donor_weights import DonorWeights, compute_donor_weights
 from fedmatch.datasets.preparation.blocks import Block, compute_offsets
 from fedmatch.datasets.preparation.pools import sum_products
 from fedmatch.numerics.clustering import cluster_rows
 from fedmatch.numerics.kernels import compile_inlined, compile_kernel
-from fedmatch.numerics.linear_algebra import sum_rows
 
 CLUSTER_COUNT = 16
 MAX_RESCALED_CELL_COUNT = 1000
 """Larger datasets do not need `restore_scale`, whose steps would only make successive datasets less alike."""
-_MAX_CELL_WEIGHT = 1.5
-"""Relative to the plain mean of its cluster. It bounds the influence of a donor who has few cells there."""
 _MAX_LEVEL_RATIO = 2.0
 """A donor's gain stands in for its cells only up to this multiple of the mean level at which it was measured."""
 _NOISE_MULTIPLE = 2.0
@@ -71,10 +69,8 @@ class Strata(NamedTuple):
     """uint32: the shared meta-cells by their number of strata, so that the loops over those are predictable."""
     cell_counts: Array
     """int64[cluster, donor]"""
-    cell_weights: Array
-    """float64[cluster, donor]: the weight of each of the stratum's cells. Their mean in a cluster is 1."""
-    donor_weights: Array
-    """float64[donor]: its weight in the whole dataset. Empty without `DonorNoise.has_equal_weights`."""
+    weights: DonorWeights
+    has_equal_weights: bool
 
 
 def cluster_metacells(centroids: Array, sizes: Array, mixed_groups: Array, group_count: int) -> Array:
@@ -89,18 +85,6 @@ def cluster_metacells(centroids: Array, sizes: Array, mixed_groups: Array, group
     return clusters
 
 
-def compute_cell_weights(cell_counts: Array) -> Array:
-    """Return `Strata.cell_weights`: all donors of a cluster weigh the same, except those limited by `_MAX_CELL_WEIGHT`.
-
-    No donor weighs more than the largest share of the cells, so the floors' limit on one donor still holds.
-    """
-    counts = np.sort(cell_counts, axis=1)
-    limited_weights = _MAX_CELL_WEIGHT * (counts.cumsum(axis=1) - counts)
-    # A column assumes that the donors before it are limited. Any wrong assumption leaves less to the others.
-    donor_weights = (counts.sum(axis=1, keepdims=True) - limited_weights) / np.arange(counts.shape[1], 0, -1)
-    return np.minimum(donor_weights.max(axis=1, keepdims=True) / np.maximum(cell_counts, 1), _MAX_CELL_WEIGHT)
-
-
 def create_strata(noise: DonorNoise, metacells: Array) -> Strata:
     metacells = np.where(metacells < len(noise.clusters), metacells, -1).astype(np.int32)
     is_shared, count = metacells >= 0, CLUSTER_COUNT * len(noise.donor_names)
@@ -110,12 +94,9 @@ def create_strata(noise: DonorNoise, metacells: Array) -> Strata:
     composition = Block(offsets, (keys % count).astype(np.int32), sizes.astype(np.float32))
     order = np.argsort(np.diff(offsets), kind="stable")
     cell_counts = np.bincount(indices[is_shared], minlength=count).reshape(CLUSTER_COUNT, -1)
-    cell_weights, donor_weights = np.ones(cell_counts.shape), np.zeros(0)
-    if noise.has_equal_weights:
-        cell_weights = compute_cell_weights(cell_counts)
-        donor_weights = sum_rows((cell_weights * cell_counts).T) / cell_counts.sum()
+    weights = compute_donor_weights(cell_counts, noise.has_equal_weights)
     composition, order = composition.take_rows(order), order.astype(np.uint32)
-    return Strata(metacells, indices, composition, order, cell_counts, cell_weights, donor_weights)
+    return Strata(metacells, indices, composition, order, cell_counts, weights, noise.has_equal_weights)
 
 
 @compile_inlined
@@ -186,10 +167,10 @@ def _compute_offsets(strata: Strata, levels: Array, variances: Array, deviations
             residual, tolerance = deviation - gain * levels[cluster], _SAMPLING_VARIANCE_FACTOR * variances[cluster]
             sampling_error = residual * tolerance / (tolerance + count * residual * residual) if tolerance else 0.0
             term = _NOISE_MULTIPLE * (deviation - sampling_error) + _SAMPLING_ERROR_MULTIPLE * sampling_error
-            share = strata.cell_weights[cluster, donor] * count / max(cluster_sizes[cluster], 1)
+            share = strata.weights.cells[cluster, donor] * count / max(cluster_sizes[cluster], 1)
             offsets[cluster] += normals[donor] * share * term / max(1 - share, 0.5)
-            if len(strata.donor_weights):
-                weight = strata.donor_weights[donor]
+            if strata.has_equal_weights:
+                weight = strata.weights.donors[donor]
                 odds = weight / max(1 - weight, 0.5) - share / max(1 - share, 0.5)
                 term = gain * min(levels[cluster], max_level)
                 offsets[cluster] += term * (weight - share + _NOISE_MULTIPLE * normals[donor] * odds)
@@ -209,7 +190,7 @@ def compute_noise(strata: Strata, sums: Array, pools: Array, background: float, 
             for entry in range(row_offsets[row], row_offsets[row + 1]):
                 sums[0, indices[entry]] += sizes[entry] * background
                 sums[1, indices[entry]] += sizes[entry] * background * background
-    means, variances, deviations = _measure_strata(strata.cell_counts, strata.cell_weights, sums)
+    means, variances, deviations = _measure_strata(strata.cell_counts, strata.weights.cells, sums)
     offsets = _compute_offsets(strata, np.maximum(means - background, 0), variances, deviations, normals)
     terms, additions = (offsets.reshape(-1, 1) - deviations).ravel(), np.zeros(len(pools))
     for row, metacell in enumerate(order):
