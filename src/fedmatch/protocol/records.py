@@ -22,6 +22,8 @@ MAX_DELIVERY_COUNT = 4096
 _MAX_CONCLUSIVE_P_VALUE = 0.05
 _REPLAY_DELAY_SECONDS = 10.0
 """A replay yields to the runs that are submitted this much later, but not to all, so that it cannot starve."""
+EXPIRY_TOKEN = "expired"
+"""Marks the notice of a run that the site's retention period has removed."""
 RUN_ID_LENGTH = 24
 RUN_ID_PATTERN = rf"\A[0-9a-f]{{{RUN_ID_LENGTH}}}\Z"
 
@@ -95,7 +97,7 @@ class SiteNotice(msgspec.Struct, frozen=True, tag="notice"):
     site: Name
     kind: Literal["removed", "withdrawn"]
     token: str = ""
-    """Identifies a withdrawn donor to the site itself, and to nobody else."""
+    """Identifies a withdrawn donor to the site itself, and to nobody else. A removal can have `EXPIRY_TOKEN`."""
 
     def __str__(self) -> str:
         if self.kind == "removed":
@@ -260,6 +262,13 @@ class RunRecord(SignedRun, frozen=True):
     def get_queue_time(self, now: float) -> float:
         """Return the Unix time by which a queue orders the run, if that enters it `now`."""
         return now + _REPLAY_DELAY_SECONDS if self.has_result else self.submitted_at
+
+    def needs_removal_key(self, site: str) -> bool:
+        """Return whether the servers store the run's removal by `site` as a restriction too, which they keep for ever.
+
+        A site can have any number of expired runs, and no command waits for their removal.
+        """
+        return self.tombstone is None and SiteNotice(self.run_id, site, "removed", EXPIRY_TOKEN) not in self.notices
 
     def add_notice(self, signed_notice: Signed) -> "RunRecord":
         return msgspec.structs.replace(self, signed_notices=_merge_notices(self.signed_notices, (signed_notice,)))

@@ -11,7 +11,7 @@ import msgspec
 from fedmatch.errors import FedmatchError
 from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol.messages import Cursor
-from fedmatch.protocol.records import OutcomeStage, RunRecord, Signed, SiteNotice
+from fedmatch.protocol.records import EXPIRY_TOKEN, OutcomeStage, RunRecord, Signed, SiteNotice
 from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
@@ -180,7 +180,9 @@ class ErasureWorker:
         if record.tombstone is not None:
             return
         run_id, site = record.run_id, self._host.site
-        notices = [SiteNotice(run_id, site, "removed")] if run_id in self._removed_run_ids else []
+        is_expired = run_id in self._retention.expired_run_ids or not record.needs_removal_key(site)
+        removal = SiteNotice(run_id, site, "removed", EXPIRY_TOKEN if is_expired else "")
+        notices = [removal] if run_id in self._removed_run_ids else []
         notices += [SiteNotice(run_id, site, "withdrawn", token) for token in sorted(self._tokens.get(digest, ()))]
         updated = record
         for body in map(msgspec.msgpack.encode, notices):
@@ -188,7 +190,8 @@ class ErasureWorker:
                 updated = updated.add_notice(Signed(body, *sign_message(self._layout.directory, body)))
         if updated != record:
             self._host.store_records([updated])
-        self._unpublished_run_ids |= self._removed_run_ids & {run_id}
+        if run_id in self._removed_run_ids and not is_expired:
+            self._unpublished_run_ids.add(run_id)
 
     def _restore_tombstones(self, record: RunRecord, digest: str) -> None:
         """Write the run's tombstone if `record` implies one, and report the withdrawals that it names."""

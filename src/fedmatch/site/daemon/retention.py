@@ -20,6 +20,8 @@ class RetentionTimer:
     def __init__(self, layout: SiteLayout, catch_up: CatchUp) -> None:
         self._layout, self._catch_up = layout, catch_up
         self._next_time = time.monotonic() + _FIRST_DELAY_SECONDS
+        self.expired_run_ids: set[str] = set()
+        """Those that the last pass has removed."""
 
     def remove_expired_data(self) -> None:
         """Do nothing until it is due and the site has caught up, because it may lack a run or an atlas until then."""
@@ -31,6 +33,7 @@ class RetentionTimer:
         self._next_time = time.monotonic() + _INTERVAL_SECONDS
         with suppress(PolicyError):  # An invalid policy deletes nothing.
             if run_ids := expire_runs(self._layout, load_policy(self._layout.policy_path), time.time()):
+                self.expired_run_ids = set(run_ids)
                 _LOGGER.info("removing %d run(s) that are past retention_days", len(run_ids))
         if self._catch_up.state.has_pulled_all_servers:
             for digest in remove_superseded_datasets(self._layout, time.time()):

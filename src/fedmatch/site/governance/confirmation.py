@@ -57,8 +57,9 @@ def confirm_removals(layout: SiteLayout, run_ids: Sequence[str] = (), *, may_pub
     """Return once a write quorum holds the removals of `run_ids` and of all datasets, or raise `UnavailableError`."""
 
     def create_message() -> messages.Withdrawals:
+        site = read_identity(layout.directory).name
         records = {run_id: read_site_record(layout, run_id) for run_id in run_ids}
-        runs = [RunRemoval(run_id) for run_id, record in records.items() if not (record and record.tombstone)]
+        runs = [RunRemoval(key) for key, record in records.items() if not record or record.needs_removal_key(site)]
         return messages.Withdrawals(restrictions=merge_restrictions((*runs, *read_dataset_removals(layout))))
 
     if layout.config.servers:
