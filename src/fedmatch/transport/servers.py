@@ -194,8 +194,8 @@ class ServerPool:
             self._failure_times |= {server: now for server in race.start_times if now >= due_times[server]}
 
     def _list_failing_servers(self, start_times: Mapping[str, float], overdue_seconds: float) -> list[str]:
-        """Return the servers of long polls whose probe is overdue. A poll that ends soon needs no probe."""
-        min_time = time.monotonic() - PROBE_INTERVAL_SECONDS
+        """Return the servers of long polls whose probe is overdue. A first poll that ends soon needs no probe."""
+        min_time = time.monotonic() - (PROBE_INTERVAL_SECONDS if len(start_times) == 1 else 0.0)
         servers = (name for name, start_time in start_times.items() if start_time <= min_time or self.is_avoided(name))
         return [
             server
