@@ -13,7 +13,7 @@ import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
-from benchmarks.burst import open_cluster, parse_arguments
+from benchmarks.burst import create_parser, open_cluster
 from benchmarks.load import draw_site_pairs, execute_runs, get_percentile, plan_runs
 from benchmarks.slow_flushes import delay_flushes
 from fedmatch.client import Client
@@ -65,7 +65,8 @@ def restart_server(cluster: LocalCluster, flush_seconds: float) -> None:
 
 
 def main() -> int:
-    arguments, p95_seconds, status_seconds, violation_count = parse_arguments(__doc__), defaultdict(list), {}, 0
+    arguments = create_parser(__doc__).parse_args()
+    p95_seconds, status_seconds, violation_count = defaultdict(list), {}, 0
     with open_cluster(arguments) as cluster:
         for seed in arguments.seed:
             restart_server(cluster, 0.0)
