@@ -33,6 +33,8 @@ _RETRY_SECONDS = 1.0
 _RUN_POLL_SECONDS = 2.0
 _STATUS_DELAY_SECONDS = 60.0
 _PROBE_INTERVAL_SECONDS, _SLOW_PROBE_SECONDS = 0.25, 1.0
+_MAX_PROBE_RATE = 50
+"""Per second, of the servers that drive runs. The busiest site of a large consortium has dozens of them."""
 
 
 class _Progress(NamedTuple):
@@ -187,15 +189,16 @@ class ServerLinks:
     def announce_record(self, run_id: str, message: messages.RecordsChanged) -> None:
         """Send `message` to the servers that hold the run."""
         holders = self._members.placement.get_holders(run_id)
-        for name, link in self.links.items():
-            if name in holders:
-                self._notify_server(link, message)
-                if len(holders) > 1:
-                    self._probe_server(link)
-                if link.status_due_time is not None:
-                    self._on_change()
-        self._needed_servers |= holders
-        self._announced_run_ids.add(run_id)
+        has_ended = message.record is not None and message.record.is_settled
+        for link in filter(None, map(self.links.get, sorted(holders))):
+            self._notify_server(link, message)
+            if len(holders) > 1 and not has_ended:
+                self._probe_server(link)
+            if link.status_due_time is not None:
+                self._on_change()
+        if not has_ended:
+            self._needed_servers |= holders
+            self._announced_run_ids.add(run_id)
 
     def _probe_server(self, link: ServerLink) -> None:
         """A new run must not wait for the timeout of a hung server's link."""
@@ -206,15 +209,16 @@ class ServerLinks:
 
     async def _probe_drivers(self) -> None:
         """The runs of a server that hangs or loses power move to another one before its link times out."""
+        links = list[ServerLink]()
         while True:
             await self._has_opened_run.wait()
-            await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
+            await asyncio.sleep(interval_seconds := max(_PROBE_INTERVAL_SECONDS, len(links) / _MAX_PROBE_RATE))
             links = [link for link in self.links.values() if link.driven_run_ids]
             if not (links and len(self._members.addresses) > 1):
                 self._has_opened_run.clear()
                 continue
             for link in links:
-                if link.connection.silence_seconds > _PROBE_INTERVAL_SECONDS:
+                if link.connection.silence_seconds > interval_seconds:
                     self._probe_server(link)
 
     def _send_status(self, link: ServerLink, status: messages.SiteStatus) -> None:
