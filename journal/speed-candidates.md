@@ -10,6 +10,8 @@ first two, of 2.8 and 1.8 million cells. A time is their mean, and each is the b
 
 ## Design
 
+This first version had groups of up to 8. [Later changes](#later-changes) follow below.
+
 | | Before | After |
 |---|---|---|
 | Products for each cell | 1,152 for its scores, and 768 for 32 candidates | 576 for 11 candidates and its length |
@@ -70,7 +72,55 @@ are at most 0.4.
 | `weak`, a million cells | 20 | +5.5 / +3.7 | +6.7 / +4.8 | +0.6 / -1.3 | -10 / -5 | 44 to 29 / 12 to 11 |
 
 At full size, the score ranks the errors slightly worse, and fewer pairs are chosen at all, since a group shares its candidates.
-No real dataset is large enough to have groups.
+No real dataset is large enough to have groups. With groups of 8 forced on them, which are far coarser than any in the product,
+they lose 0.6 / 0.7, and `teaseq` 2.5 / 6.7. The correlations of `benchmarks.imputation` (four seeds) change by at most 0.0005.
+
+## Later changes
+
+Gains are in ms for each side, from profiles in which an unchanged loop served as the reference; the load moves any single
+time by 10%. Only the larger groups changed a byte.
+
+| Change | Gain |
+|---|---|
+| Groups of up to 16: 8,000 instead of 11,000. The utility falls by 0.1, and the protein side's chosen pairs from 31% to 28% | 11 to 19 |
+| The final directions in their own kernels: decoding 4.6 to 0.7, encoding 3.5 to 1.6. The shard decodes two sets | 6 |
+| A short loop that loads the rows which the graph or a sample selects, so that their cache misses overlap | 5 |
+| Judging and encoding one range of cells at a time. It also saves 3 bytes a cell, and threads share the encoding | 3 |
+| Zeros instead of subnormal floats in the unused lanes of a batch | 2 |
+| The frame's links in one kernel, on contiguous rows | 4 |
+| A bucket sort of the slots' keys | 3 |
+| A kernel for the systematic sample, and no `np.unique` | 2 |
+| Ten terms a pass in `add_scores` instead of 25, which do not fit into AVX2's registers | 2 |
+| Covariances without a transposed copy, and kernels for the links of a round | 4 |
+| A worker touches 40 MiB of heap when it starts. This only moves 12,000 page faults out of its first run | 55 for each worker, once |
+
+| Two processes at once on one core, three repeats, ms | 81004860 | 12d5ff89 |
+|---|---|---|
+| A result | 337, 328, 330 | 154, 148, 159 |
+| The rounds, which by then also had [one step less](wire-precision.md) | 76, 76, 78 | 59, 57, 60 |
+
+Whole runs of 12d5ff89 against 81004860, so with the narrower messages too, in thousandths. The 2-bit directions had lowered
+the mean `match_score` by 0.005, so its intercept rose from -3.75 to -3.72.
+
+| Inputs | Runs | Accuracy | Standard error | Calibration error | AUROC |
+|---|---|---|---|---|---|
+| Ten real datasets | 120 | +1.3 / -0.8 | 0.9 / 1.1 | +1 / 0 | -1 / 0 |
+| Four simulations of 20,000 cells | 32 | +0.3 / +3.1 | 1.9 / 3.6 | 0 / -1 | +7 / +4 |
+| The burst's first two sites | 16 | +1.2 / +1.8 | 0.8 / 1.3 | +4 / +2 | +6 / -1 |
+| One `weak` biology, a million cells | 20 | +15 / +11 | 12 / 8 | +5 / -3 | -10 / -15 |
+
+## Rejected
+
+| Option | Result |
+|---|---|
+| Skipping candidates that are 3 standard deviations of the cells' noise behind | 11.0 and 10.0 of 11 remain; at 2, 11.0 and 8.3 |
+| Groups from all meta-cells of a population within 64 positions | Not built. 4,500 groups would save about 12 ms, and still fewer pairs would be chosen |
+| Transposing the residuals with vector loads of stride 7 | LLVM inserts one element at a time: 31 ms instead of 14 |
+| The cells' codes by a chain of vector selects | 5.2 ms instead of 6.4, without the lineage masks |
+| Batches of 8 cells | Not vectorised: 100 ms instead of 14 |
+| Chunks of 20,000, 40,000, 160,000 or 320,000 cells | 6, 1, 4 and 11 ms slower than 80,000 |
+| Huge pages for numpy's arrays, or for the whole heap | No gain, and at most 5% |
+| Computing a part of the result during the final solve | Not built. Only the meta-cells' scores, 7 ms, do not need the matching |
 
 ## What LLVM vectorises
 

@@ -12,7 +12,7 @@ from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing
 from fedmatch.numerics.vectors import freeze_array, transform_rows
 
 DIMENSION_COUNT = 32
-_CELLS_PER_CHUNK = 160_000
+_CELLS_PER_CHUNK = 80_000
 """With smaller chunks, threads mostly wait for the GIL; see journal/speed-sites.md."""
 _MAX_SKIPPED_CELL_COUNT = 1000
 """Cells that are farther apart are read one by one."""

@@ -60,9 +60,10 @@ _CHOOSER_TYPE = np.dtype(
         ("partners", np.int32, (_ROW_COUNT, INDEX_LIMIT)),
         ("words", np.int32, (WORD_COUNT - 1, _TILE_SIZE)),
         ("levels", np.int32, (_LEVEL_WORD_COUNT, _TILE_SIZE)),
-        # A batch that starts in the last lanes of a tile reads on into the next field.
+        # A batch that starts in the last lanes of a tile reads on into the next row or field. Integers that it took
+        # for steps would be subnormal, and slow.
         ("sums", np.int32, (_ROW_COUNT, _TILE_SIZE)),
-        ("steps", np.float32, _TILE_SIZE),
+        ("steps", np.float32, _TILE_SIZE + _BATCH_SIZE),
         ("squares", np.int32, _TILE_SIZE),
         ("factors", np.int32, INDEX_LIMIT),
         ("origins", np.int32, INDEX_LIMIT),
