@@ -81,12 +81,12 @@ class DatasetSender:
 
     def _read_donors(self, source: CellSource) -> Array | None:
         """Return the donor codes in stored order. Version 1 did not store them, so they are frozen at first use."""
-        from fedmatch.datasets.preparation.donors import read_donors
-
         dataset, column = self._dataset, self._registration.options.donor_column
         floor = dataset.floors.min_donor_count
         if dataset.cell_donors is not None or column is None:
             return None if dataset.cell_donors is None else dataset.cell_donors[:]
+        from fedmatch.datasets.preparation.donors import read_donors
+
         with self._lock_store():
             if frozen := self._store.read_donors():
                 if frozen[1] != floor:
