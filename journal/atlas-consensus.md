@@ -51,6 +51,10 @@ Their new labels were 69% right on the split that suggested the rule, but 34% an
 Labels for unmatched cells were under 40% right on average. A missing label is better than those, so the vote stays.
 
 The miss is a property of that split: its partners are unusually alike. The unchanged vote gains 0.066 under the floor on the held-out ones.
+With the later changes of the method and of the floor's noise, those two gains are 0.038 and 0.069.
+
+The held-out splits also gave 6 warnings of a swap among 97 partners, against none in the others. In three, one partner called most of a site's B cells
+plasmablasts, or the reverse. That is worth a warning, and a change would have been fitted to these splits, so the rule stays and its check is missed there.
 
 A site computes the vote at each export instead of storing it. A stored consensus would need its own mirror, erasure and
 repair, and would go stale after a withdrawal.
