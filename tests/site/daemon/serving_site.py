@@ -73,8 +73,8 @@ class ServingSite:
         return self.call(self.host.outbox.authorize_message(message, "server-1", record))
 
     async def stop_idle_workers(self):
-        for digest, idle in list(self.jobs.workers._idle_workers.items()):
-            self.jobs.cancel_jobs({digest})
+        for key, idle in list(self.jobs.workers._idle_workers.items()):
+            self.jobs.cancel_jobs({key.dataset_digest})
             await asyncio.to_thread(idle.worker.process.wait)
 
     def edit_policy(self, **fields):

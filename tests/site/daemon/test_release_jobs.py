@@ -12,7 +12,7 @@ from fedmatch.site.daemon.workers.jobs import ColumnJob, FilterJob, JobOutput, R
 from tests.site.sites import create_site
 
 
-async def execute_job(job, is_bulk):
+async def execute_job(job, **_):
     """A job of 100 genes never ends."""
     if len(job.request.names) == 100:
         await asyncio.Event().wait()
@@ -48,7 +48,7 @@ def test_job_that_nobody_polls_loses_its_turn(tmp_path, monkeypatch):
     monkeypatch.setattr(release_jobs, "time", clock)
 
     async def check_queues():
-        async def execute_held_job(job, is_bulk):
+        async def execute_held_job(job, **_):
             await is_released.wait()
             executed_names.append(job.column)
             return JobOutput(None)
@@ -69,16 +69,20 @@ def test_job_that_nobody_polls_loses_its_turn(tmp_path, monkeypatch):
     asyncio.run(check_queues())
 
 
-def test_backlog_of_releases_has_the_lowest_priority_and_a_filter_has_not(tmp_path):
-    async def list_bulk_flags():
-        async def record_job(job, is_bulk):
-            flags[type(job)].append(is_bulk)
+def test_backlog_of_releases_has_the_lowest_priority_but_no_filter_or_other_queue(tmp_path):
+    async def list_backlog_flags():
+        async def record_job(job, is_large, is_backlog):
+            flags[type(job)].append(is_backlog)
             return JobOutput(None)
 
         queues, flags = JobQueues(create_site(tmp_path).directory), {FilterJob: [], ReleaseJob: []}
         queues.workers.execute_job = record_job
         jobs = [FilterJob("", "", None), *(ReleaseJob("", "", number, 3, b"") for number in range(5))]
-        await asyncio.gather(*(queues.poll_job(job, QueueKey("labels"), 60) for job in jobs))
+        polls = [queues.poll_job(job, QueueKey("labels"), 60) for job in jobs]
+        await asyncio.gather(queues.poll_job(ReleaseJob("", "", "other", 3, b""), QueueKey("genes"), 60), *polls)
         return flags
 
-    assert asyncio.run(list_bulk_flags()) == {FilterJob: [False], ReleaseJob: [True, True, False, False, False]}
+    assert asyncio.run(list_backlog_flags()) == {
+        FilterJob: [False],
+        ReleaseJob: [False, True, True, False, False, False],
+    }

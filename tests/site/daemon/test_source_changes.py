@@ -160,14 +160,15 @@ def test_stopped_worker_is_killed_and_frees_its_queue(sites, monkeypatch):
 
 def test_worker_takes_the_next_job_of_its_dataset_until_that_is_erased(sites, monkeypatch):
     monkeypatch.setattr(job_pool, "_IDLE_SECONDS", 3600.0)
-    workers = []
     genes = find_registration(sites.rna.layout, "cells").manifest.feature_names[-11:]  # A large job.
-    for request in (("labels", "label"), ("genes", *genes), ("labels", "label")):
+    workers = []
+    for request in (("labels", "label"), ("genes", *genes)) * 2:
         assert sites.deliver_release(*request) is None
-        workers += [idle.worker for idle in sites.rna.jobs.workers._idle_workers.values()]
-    assert workers == workers[:1] * 3 and workers[0].process.returncode is None
+        workers.append(list(sites.rna.jobs.workers._idle_workers.values())[-1].worker.process)
+    assert workers[:2] == workers[2:] and workers[0] is not workers[1]
+    assert [worker.poll() for worker in workers] == [None] * 4
     sites.call(sites.rna.stop_idle_workers())
-    assert workers[0].process.returncode < 0
+    assert all(worker.returncode < 0 for worker in workers)
     assert sites.deliver_release("labels", "label") is None
 
 

@@ -21,7 +21,7 @@ _MAX_QUEUE_LENGTH = 256
 _ABANDONMENT_SECONDS = 30.0
 """A job that nobody has polled for this long loses its turn."""
 _MIN_BACKLOG_COUNT = 4
-"""While this many releases are unfinished, they have the lowest CPU priority, like a large one."""
+"""While a queue has this many unfinished jobs, its releases have the lowest CPU priority, like a large one."""
 _RETENTION_SECONDS = 60.0
 """How long a result waits for the next poll."""
 
@@ -103,9 +103,6 @@ class JobQueues:
             if time.monotonic() - state.poll_time > _ABANDONMENT_SECONDS:
                 self._forget_job(job, state)
                 return JobOutput(Rejected("busy", "the job was abandoned before its turn"))
-            is_bulk = state.queue.is_large or (isinstance(job, ReleaseJob) and self._has_backlog())
-            return await self.workers.execute_job(job, is_bulk=is_bulk)
-
-    def _has_backlog(self) -> bool:
-        release_count = sum(isinstance(job, ReleaseJob) and not item.task.done() for job, item in self._states.items())
-        return release_count >= _MIN_BACKLOG_COUNT
+            job_count = sum(other.queue == state.queue and not other.task.done() for other in self._states.values())
+            is_backlog = isinstance(job, ReleaseJob) and job_count >= _MIN_BACKLOG_COUNT
+            return await self.workers.execute_job(job, is_large=state.queue.is_large, is_backlog=is_backlog)

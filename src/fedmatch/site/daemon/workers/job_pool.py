@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -18,10 +18,17 @@ _LOGGER = logging.getLogger(__name__)
 _IDLE_SECONDS, _MAX_IDLE_COUNT = 30.0, 3
 """A worker's imports take a second, and an atlas sends it a job for each run, its summary and its map."""
 _NICENESS, _BULK_NICENESS = 10, 9
-"""Of the process, like that of the runs' results, and added to that for the threads of a bulk job."""
+"""Of the process, like that of the runs' results, and added to that for a large job or one of a backlog."""
 _MIN_STALL_TIMEOUT_SECONDS = 10.0
 """A worker that uses no CPU time for this long, and for the round deadline, is stopped or blocked."""
 _POLL_SECONDS = 1.0
+
+
+class _WorkerKey(NamedTuple):
+    """A large job takes no worker of the small ones, which would then wait for the start of another."""
+
+    dataset_digest: str
+    is_large: bool
 
 
 class _IdleWorker(NamedTuple):
@@ -34,26 +41,29 @@ class JobWorkerPool:
 
     def __init__(self, layout: SiteLayout) -> None:
         self._layout = layout
-        self._idle_workers: dict[str, _IdleWorker] = {}
-        """By the digest of their dataset, oldest first."""
+        self._idle_workers: dict[_WorkerKey, _IdleWorker] = {}
+        """Oldest first."""
 
-    async def execute_job(self, job: Job, *, is_bulk: bool) -> JobOutput:
+    async def execute_job(self, job: Job, *, is_large: bool, is_backlog: bool) -> JobOutput:
         """Cancelling the call kills its worker, and so does a rejection."""
-        worker, is_reusable = await self._take_worker(job.dataset_digest), False
+        worker, is_reusable = await self._take_worker(key := _WorkerKey(job.dataset_digest, is_large)), False
         try:
-            worker.channel.send_message(messages.ExecuteJob(0, job, _BULK_NICENESS * is_bulk))
+            worker.channel.send_message(messages.ExecuteJob(0, job, _BULK_NICENESS * (is_large or is_backlog)))
             output = await self._receive_output(worker)
             is_reusable = not isinstance(output.result, Rejected)
             return output
         finally:
             if is_reusable:
-                self._keep_idle_worker(job.dataset_digest, worker)
+                self._keep_idle_worker(key, worker)
             else:
                 worker.kill()
 
-    def stop_idle_workers(self, dataset_digests: Iterable[str]) -> None:
-        for digest in dataset_digests:
-            if worker := self._remove_idle_worker(digest):
+    def stop_idle_workers(self, dataset_digests: Collection[str]) -> None:
+        self._kill_idle_workers([key for key in self._idle_workers if key.dataset_digest in dataset_digests])
+
+    def _kill_idle_workers(self, keys: Iterable[_WorkerKey]) -> None:
+        for key in keys:
+            if worker := self._remove_idle_worker(key):
                 worker.kill()
 
     async def _receive_output(self, worker: LocalWorker) -> JobOutput:
@@ -75,24 +85,24 @@ class JobWorkerPool:
             reply.cancel()
             stall.cancel()
 
-    async def _take_worker(self, digest: str) -> LocalWorker:
-        if worker := self._remove_idle_worker(digest):
+    async def _take_worker(self, key: _WorkerKey) -> LocalWorker:
+        if worker := self._remove_idle_worker(key):
             if worker.process.poll() is None:
                 return worker
             worker.kill()
         return await start_local_worker(self._layout, 1, _NICENESS)
 
-    def _remove_idle_worker(self, digest: str) -> LocalWorker | None:
-        if (idle := self._idle_workers.pop(digest, None)) is None:
+    def _remove_idle_worker(self, key: _WorkerKey) -> LocalWorker | None:
+        if (idle := self._idle_workers.pop(key, None)) is None:
             return None
         idle.expiry.cancel()
         return idle.worker
 
-    def _keep_idle_worker(self, digest: str, worker: LocalWorker) -> None:
-        self.stop_idle_workers([digest])
-        expiry = asyncio.get_running_loop().call_later(_IDLE_SECONDS, self.stop_idle_workers, [digest])
-        self._idle_workers[digest] = _IdleWorker(worker, expiry)
-        self.stop_idle_workers(list(self._idle_workers)[:-_MAX_IDLE_COUNT])
+    def _keep_idle_worker(self, key: _WorkerKey, worker: LocalWorker) -> None:
+        self._kill_idle_workers([key])
+        expiry = asyncio.get_running_loop().call_later(_IDLE_SECONDS, self._kill_idle_workers, [key])
+        self._idle_workers[key] = _IdleWorker(worker, expiry)
+        self._kill_idle_workers(list(self._idle_workers)[:-_MAX_IDLE_COUNT])
 
 
 async def _wait_for_stall(process_id: int, timeout_seconds: float) -> None:
