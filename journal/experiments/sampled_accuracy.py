@@ -19,7 +19,7 @@ from scipy.sparse import csr_array
 
 from benchmarks.accuracy.runs import match_datasets
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.preparation import components, denoising, fitting, model, prepare, sampling
+from fedmatch.datasets.preparation import denoising, fitting, model, prepare, sampling
 from fedmatch.datasets.prepared import load_dataset
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.links.resolve import resolve_links
@@ -30,7 +30,7 @@ from fedmatch.synthetic.sites import SyntheticSite, get_panel
 
 RARE_SHARES = [1e-4, 2e-4, 3e-4, 5e-4, 7e-4, 1e-3]
 generate_proportions = biology.generate_proportions
-has_local_population, ROUGH_BLOCK_COUNT = fitting._has_local_population, components._ROUGH_BLOCK_COUNT
+has_local_population = fitting._has_local_population
 
 
 def generate_rare_proportions(seed, panel):
@@ -77,7 +77,7 @@ class GeneratedCells(CellSource):
 def prepare_site(arguments, item):
     """A variant is `full`, `all` cells with approximate landmarks, or the sampled cells for each meta-cell.
 
-    `refit` is 20 of those. Like `full`, it fits again for any local cell, and has no rough iterations.
+    `refit` is 20 of those. Like `full`, it fits again for any local cell.
     """
     name, seed, side = item
     site = describe_site(name, side, arguments.cells, seed)
@@ -88,9 +88,7 @@ def prepare_site(arguments, item):
     for variant in arguments.variants:
         sampling._MIN_SAMPLE_SIZE = 0
         sampling._SAMPLED_CELLS_PER_FLOOR = int({"full": 10**7, "all": 10**7, "refit": 20}.get(variant, variant)) / 10
-        is_thorough = variant in ("full", "refit")
-        fitting._has_local_population = (lambda *_: True) if is_thorough else has_local_population
-        components._ROUGH_BLOCK_COUNT = None if is_thorough else ROUGH_BLOCK_COUNT
+        fitting._has_local_population = (lambda *_: True) if variant in ("full", "refit") else has_local_population
         model.denoise_cells = lambda *items, is_exact, variant=variant: denoising.denoise_cells(
             *items, is_exact=variant == "full"
         )

@@ -20,8 +20,6 @@ _COMPONENT_COUNT = 50
 _SUBSPACE_SIZE = 64
 _UNWEIGHTED_ITERATION_COUNT = 3
 _WEIGHTED_ITERATION_COUNT = 4
-_ROUGH_ITERATION_COUNT, _ROUGH_BLOCK_COUNT = 2, 24
-"""The first iterations of each fit only improve the starting basis, so they read about 12 million values."""
 _SIGNAL_COMPONENT_COUNT = 20
 _VARIABLE_FEATURE_COUNT = 5000
 _CAP_RANK = 10
@@ -209,7 +207,7 @@ def _factorize_donor_covariance(blocks: list[Block], donors: Array, means: Array
 
 
 def _find_principal_axes(
-    blocks: list[Block], donors: Array, moments: FeatureMoments, rough_blocks: list[Block], workers: Workers
+    blocks: list[Block], donors: Array, moments: FeatureMoments, workers: Workers
 ) -> tuple[Array, Array]:
     """Return the leading variances and loadings of `blocks` within `donors`, by subspace iteration.
 
@@ -225,18 +223,16 @@ def _find_principal_axes(
         correction = np.outer(means, sum_rows(scores.T))
         return np.subtract(product, correction, out=correction)
 
-    def multiply_covariance(basis: Array, blocks: list[Block]) -> Array:
+    def multiply_covariance(basis: Array) -> Array:
         basis = weights * basis
         multiply = partial(multiply_block, _pad_columns(basis), _pad_columns(multiply_matrices(means[None], basis)[0]))
-        total = reduce(iadd, workers.map_items(multiply, blocks))[:, : basis.shape[1]]
-        total /= sum(block.row_count for block in blocks)
+        total = reduce(iadd, workers.map_items(multiply, blocks))[:, : basis.shape[1]] / len(donors)
         return weights * (total - multiply_matrices(donor_factor.T, multiply_matrices(donor_factor, basis)))
 
     def iterate_subspace(basis: Array, iteration_count: int) -> tuple[Array, Array]:
-        for index in range(iteration_count):
-            basis = multiply_covariance(basis, rough_blocks if index < _ROUGH_ITERATION_COUNT else blocks)
-            basis = _orthonormalize_columns(basis)
-        covariance = multiply_matrices(basis.T, multiply_covariance(basis, blocks))
+        for _ in range(iteration_count):
+            basis = _orthonormalize_columns(multiply_covariance(basis))
+        covariance = multiply_matrices(basis.T, multiply_covariance(basis))
         variances, rotation = decompose_symmetric((covariance + covariance.T) / 2)
         return variances, multiply_matrices(basis, rotation)
 
@@ -254,18 +250,9 @@ def _find_principal_axes(
 
 
 def fit_projection(
-    sample: list[Block],
-    donors: Array,
-    normalization: Normalization,
-    is_scaled: bool,
-    workers: Workers,
-    *,
-    is_exact: bool = False,
+    sample: list[Block], donors: Array, normalization: Normalization, is_scaled: bool, workers: Workers
 ) -> Projection:
-    """Select the variable features of `sample`, and fit their principal components within the `donors` of its rows.
-
-    With `is_exact`, every iteration reads all of `sample`, as in releases up to 0.4.0.
-    """
+    """Select the variable features of `sample`, and fit their principal components within the `donors` of its rows."""
     caps, moments = _fit_caps(sample, normalization, workers)
     selected = _select_features(moments, is_scaled)
     if len(selected) < 2:
@@ -275,9 +262,7 @@ def fit_projection(
     )
     blocks = list(workers.map_items(partial(standardization.scale_block, normalization=normalization), sample))
     moments = compute_moments(blocks, len(selected))
-    variances, axes = _find_principal_axes(
-        blocks, donors, moments, blocks if is_exact else blocks[:_ROUGH_BLOCK_COUNT], workers
-    )
+    variances, axes = _find_principal_axes(blocks, donors, moments, workers)
     loadings = axes[:, : min(_COMPONENT_COUNT, np.count_nonzero(variances > 1e-5 * variances[0]))]
     scale = float(np.float32(4 * _MAX_Z_SCORE * np.sqrt(variances[0]) / _MAX_INTEGER))
     return Projection(standardization, loadings, multiply_matrices(moments.means[None], loadings)[0], scale)

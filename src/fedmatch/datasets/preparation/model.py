@@ -42,8 +42,7 @@ def _fit_model(sample: Sample, cells: Array, options: PrepareOptions, rules: Rul
     donors = sample.donors[model_cells] * (options.min_metacell_donors > 1)
     feature_count, rescales_genes = len(sample.source.feature_names), rules >= Rules.RELEASE_0_4
     normalization = fit_normalization(blocks, feature_count, options.side, value_scale, rescales_genes)
-    is_scaled, is_exact = value_scale == "scaled", rules < Rules.CURRENT
-    projection = fit_projection(blocks, donors, normalization, is_scaled, workers, is_exact=is_exact)
+    projection = fit_projection(blocks, donors, normalization, value_scale == "scaled", workers)
     is_released_raw = rules.has_strict_floors(options) and options.side == "rna" and normalization.is_identity
     return Model(normalization, fit_backgrounds(blocks, normalization, is_averaged=is_released_raw), projection)
 
