@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from fedmatch.datasets.floors import PooledFeatures, meets_floors
+from fedmatch.datasets.floors import meets_floors
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation import assignment, fitting, stored_order
 from fedmatch.datasets.preparation.prepare import prepare_dataset
@@ -178,5 +178,6 @@ def test_noise_is_not_predictable_although_few_cells_enter_the_means(tmp_path):
     dataset = prepare_file(write_matrix(tmp_path, generate_counts(CELL_COUNT)[0]), metacell_count=30)
     sizes = np.bincount(dataset.find_contributing_metacells() + 1)[1:]
     means = np.random.default_rng(0).normal(size=(200, len(sizes))) / np.sqrt(sizes)
-    features = PooledFeatures(means, np.ones(len(means)), np.zeros(len(means), bool))
-    assert np.mean(compute_predictabilities(features, SharedPopulations.read_dataset(dataset)) > 0) < 0.25
+    shared = SharedPopulations.read_dataset(dataset)
+    sums = np.array([shared.sum_values(values)[1] for values in means])
+    assert np.mean(compute_predictabilities(sums, np.ones(len(means)), shared) > 0) < 0.25

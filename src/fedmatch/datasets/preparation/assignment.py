@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
-from fedmatch.datasets.preparation.blocks import Block, compute_offsets, map_blocks
+from fedmatch.datasets.preparation.blocks import Block, compute_offsets, map_selected_rows
 from fedmatch.datasets.preparation.checkpoints import Checkpoints
 from fedmatch.datasets.preparation.components import project_block
 from fedmatch.datasets.preparation.denoising import whiten_components
@@ -17,7 +17,7 @@ from fedmatch.datasets.preparation.donors import subtract_offsets
 from fedmatch.datasets.preparation.model import Embedding
 from fedmatch.datasets.preparation.nearest import KeyIndex, measure_distances
 from fedmatch.datasets.preparation.partition import compute_centroids, partition_cells
-from fedmatch.datasets.preparation.sampling import EMPTY_HASH, Sampling
+from fedmatch.datasets.preparation.sampling import EMPTY_HASH
 from fedmatch.datasets.preparation.scan import hash_rows
 from fedmatch.datasets.preparation.stored_order import Column, Run, write_run
 from fedmatch.datasets.preparation.workers import Workers
@@ -103,48 +103,47 @@ class _MetacellSearch:
         return metacells
 
 
-def _group_blocks(blocks: Iterator[tuple[int, Arrays]], cell_count: int) -> Iterator[tuple[int, list[Arrays]]]:
-    """Yield the row at which each run stops, and its blocks."""
+def _group_blocks(blocks: Iterator[Arrays]) -> Iterator[list[Arrays]]:
+    """Yield the blocks of each run."""
     parts, size = [], 0
-    for stop_row, part in blocks:
+    for part in blocks:
         parts.append(part)
-        size += len(part["cell_order"])
-        if size >= _CELLS_PER_RUN or stop_row == cell_count:
-            yield stop_row, parts
+        if (size := size + len(part["cell_order"])) >= _CELLS_PER_RUN:
+            yield parts
             parts, size = [], 0
+    if parts:
+        yield parts
 
 
 def assign_cells(
     source: CellSource,
     donors: Array,
-    sampling: Sampling,
+    sample_run: Run,
     targets: Targets,
     metacell_arrays: Arrays,
     columns: Mapping[str, Column],
     checkpoints: Checkpoints,
     workers: Workers,
 ) -> list[Run]:
-    """Return the runs of the cells that `sampling` omits. Empty cells get the meta-cell after the last one."""
+    """Return the runs of the cells that `sample_run` lacks. Empty cells get the meta-cell after the last one."""
     runs: list[Run] = []
     while path := checkpoints.find_file(f"run-{len(runs)}"):
         runs.append(Run(path, columns))
     search, embedding = _MetacellSearch(targets), targets.embedding
     centers, scales = metacell_arrays["metacell_components"], metacell_arrays["component_scales"]
 
-    def project_rows(rows: slice, block: Block) -> tuple[int, Arrays]:
-        hashes = hash_rows(block)
-        indices = np.flatnonzero(~sampling.select_cells(hashes, donors[rows]))
-        block = block.take_rows(indices)
+    def project_rows(rows: Array, block: Block) -> Arrays:
         arrays = {
-            "cell_order": (indices + rows.start).astype(np.int32),
-            "cell_hashes": hashes[indices],
-            "cell_donors": donors[rows][indices],
+            "cell_order": rows.astype(np.int32),
+            "cell_hashes": hash_rows(block),
+            "cell_donors": donors[rows],
             "cell_components": project_block(block, embedding.model.normalization, embedding.model.projection),
         }
-        return rows.stop, arrays | ({"cell_lineage_masks": targets.call_cells(block)} if targets.call_cells else {})
+        return arrays | ({"cell_lineage_masks": targets.call_cells(block)} if targets.call_cells else {})
 
-    def write_cells(item: tuple[int, tuple[int, list[Arrays]]]) -> Path:
-        index, (stop_row, parts) = item
+    def write_cells(item: tuple[int, list[Arrays]]) -> Path:
+        index, parts = item
+        stop_row = int(parts[-1]["cell_order"][-1]) + 1
         arrays = {name: np.concatenate([part.pop(name) for part in parts]) for name in list(parts[0])}
         components = arrays["cell_components"]
         subtract_offsets(components, embedding.donor_offsets, arrays["cell_donors"], components)
@@ -158,6 +157,9 @@ def assign_cells(
         arrays["cell_residuals"] = encode_residuals(arrays["cell_components"], scales, offsets, centers, deviations)
         return write_run(checkpoints, f"run-{index}", metacells[order], arrays, stop_row)
 
-    blocks = map_blocks(source, project_rows, workers, "Assigning cells", runs[-1].stop_row if runs else 0)
-    items = zip(count(len(runs)), _group_blocks(blocks, source.cell_count))
+    is_pending = np.ones(source.cell_count, bool)
+    is_pending[: runs[-1].stop_row if runs else 0] = False
+    is_pending[sample_run.read_rows("cell_order", 0, sample_run.cell_count).view(np.int32)] = False
+    blocks = map_selected_rows(source, project_rows, is_pending, workers, "Assigning cells")
+    items = zip(count(len(runs)), _group_blocks(blocks))
     return runs + [Run(path, columns) for path in workers.map_stream(write_cells, items)]

@@ -2,7 +2,7 @@
 
 from abc import abstractmethod
 from collections.abc import Callable, Iterator, Sequence
-from itertools import chain
+from itertools import chain, pairwise, starmap
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -159,26 +159,29 @@ def _get_group_offsets(source: CellSource) -> Sequence[int]:
 
 
 def map_selected_rows(
-    source: CellSource, function: Callable[[Block], _Result], is_selected: Array, workers: Workers, stage: str
+    source: CellSource, function: Callable[[Array, Block], _Result], is_selected: Array, workers: Workers, stage: str
 ) -> Iterator[_Result]:
-    """Like `map_blocks`, for blocks that have only the selected rows."""
-    offsets, step = _get_group_offsets(source), _get_block_row_count(source)
+    """Like `map_blocks`, for blocks that have only the selected rows. `function` receives their indices."""
+    step = _get_block_row_count(source)
+    ranges = list(starmap(slice, pairwise(_get_group_offsets(source))))
 
     def map_group(index: int) -> list[_Result]:
-        rows = slice(*offsets[index : index + 2])
+        rows = ranges[index]
         if isinstance(source, PackedSource):
             group = source.read_selected_rows(index, is_selected[rows])
         else:
             group = read_block(source, rows).select_rows(is_selected[rows])
-        return [function(group.slice_rows(part)) for part in split_range(group.row_count, step)]
+        indices = rows.start + np.flatnonzero(is_selected[rows])
+        return [function(indices[part], group.slice_rows(part)) for part in split_range(group.row_count, step)]
 
-    return chain.from_iterable(workers.map_items(map_group, range(len(offsets) - 1), stage))
+    groups = [index for index, rows in enumerate(ranges) if is_selected[rows].any()]
+    return chain.from_iterable(workers.map_items(map_group, groups, stage))
 
 
 def map_blocks(
-    source: CellSource, function: Callable[[slice, Block], _Result], workers: Workers, stage: str, first_row: int = 0
+    source: CellSource, function: Callable[[slice, Block], _Result], workers: Workers, stage: str
 ) -> Iterator[_Result]:
-    """Yield `function(rows, block)` for the consecutive blocks of `source` from `first_row` on.
+    """Yield `function(rows, block)` for the consecutive blocks of `source`.
 
     Their boundaries depend on how `source` is stored. `function` must not change its block.
     """
@@ -187,8 +190,7 @@ def map_blocks(
     def map_group(index: int) -> list[_Result]:
         start, stop = offsets[index : index + 2]
         group = source.read_group(index) if isinstance(source, PackedSource) else read_block(source, slice(start, stop))
-        ranges = (slice(row, min(row + step, stop)) for row in range(max(start, first_row), stop, step))
+        ranges = (slice(row, min(row + step, stop)) for row in range(start, stop, step))
         return [function(rows, group.slice_rows(slice(rows.start - start, rows.stop - start))) for rows in ranges]
 
-    indices = [index for index, stop in enumerate(offsets[1:]) if stop > first_row]
-    return chain.from_iterable(workers.map_items(map_group, indices, stage))
+    return chain.from_iterable(workers.map_items(map_group, range(len(offsets) - 1), stage))

@@ -112,7 +112,9 @@ def unpack_rows(parts: Sequence[PackedRows], rows: Array | None = None) -> Block
     """Return the rows of all `parts`. The int64 `rows` has the row of the result for each of them, or -1 to skip it."""
     lengths = np.concatenate([part.lengths for part in parts])
     rows = np.arange(len(lengths)) if rows is None else rows
-    offsets, start = compute_offsets(lengths[rows >= 0][np.argsort(rows[rows >= 0], kind="stable")]), 0
+    ordered_lengths = np.empty(np.count_nonzero(rows >= 0) + 1, np.int32)  # The last one is for the skipped rows.
+    ordered_lengths[rows] = lengths
+    offsets, start = compute_offsets(ordered_lengths[:-1]), 0
     block = Block(offsets, np.empty(offsets[-1], np.int32), np.empty(offsets[-1], np.float32))
     for part in parts:
         steps = np.concatenate([_CODES, part.gaps], dtype=np.int32)

@@ -205,7 +205,7 @@ class _Preparation(NamedTuple):
         runs = [Run(checkpoints.get_path(_SAMPLE_RUN_NAME), columns)]
         if sampling.rates is not None:
             runs += assign_cells(
-                source, donors.indices, sampling, fit.targets, fit.arrays, columns, checkpoints, self.workers
+                source, donors.indices, runs[0], fit.targets, fit.arrays, columns, checkpoints, self.workers
             )
         return sample_fit, StoredOrder(runs, len(fit.targets.centroids) + 1)
 

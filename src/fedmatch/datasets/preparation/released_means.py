@@ -165,8 +165,10 @@ def map_pooled_features(
     is_counted[pooler.input_rows] = True
 
     def read_blocks(indices: Array) -> Iterator[Block]:
-        normalize = partial(normalize_block, normalization=normalization, feature_indices=indices)
-        return map_selected_rows(source, normalize, is_counted, workers, "Reading features")
+        def normalize_rows(_: Array, block: Block) -> Block:
+            return normalize_block(block, normalization, indices)
+
+        return map_selected_rows(source, normalize_rows, is_counted, workers, "Reading features")
 
     def map_feature(columns: ColumnFile, start: int, index: int) -> _Result:
         return function(pooler.pool_column(columns.read_column(index), int(feature_indices[start + index])))
