@@ -1,7 +1,6 @@
 """A worker's connection on a slow link, with a virtual clock."""
 
 import asyncio
-from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
@@ -12,50 +11,60 @@ from fedmatch.site.daemon.workers import messages
 from fedmatch.site.daemon.workers.base import WorkerLostError
 from fedmatch.site.daemon.workers.channel import Channel
 from fedmatch.site.daemon.workers.connection import ConnectedWorker
+from fedmatch.site.daemon.workers.remote.listener import SiteChannel
 from tests.simulator.cluster.loop import run_on_virtual_loop
 
-RESULT = CallOutput(bytes(20 << 20))
-MEBIBYTE_SECONDS = 0.5
+DATA = bytes(range(200))
+PACKET_BYTES, PACKET_SECONDS = 5, 0.5
+"""A message with `DATA` takes over 20 s, and its header arrives in two packets."""
 
 
-def create_writer(chunks):
-    return SimpleNamespace(is_closing=bool, writelines=chunks.extend, transport=SimpleNamespace(abort=bool))
+def connect_channel(channel):
+    """Return the list of what `channel` writes."""
+    chunks = []
+    channel.connection_made(
+        SimpleNamespace(is_closing=bool, writelines=chunks.extend, abort=lambda: channel.connection_lost(None))
+    )
+    return chunks
 
 
-def encode_message(message):
-    Channel(None, create_writer(chunks := []), messages.Ping).send_message(message)
-    return b"".join(chunks)
-
-
-async def feed_slowly(reader, data):
-    for offset in range(0, len(data), 1 << 20):
-        reader.feed_data(data[offset : offset + (1 << 20)])
-        await asyncio.sleep(MEBIBYTE_SECONDS)
+async def deliver_message(channel, message, byte_count=None):
+    """The link fails after `byte_count` bytes."""
+    chunks = connect_channel(sender := Channel(messages.Ping))
+    sender.send_message(message)
+    data = b"".join(chunks)[:byte_count]
+    while data:
+        await asyncio.sleep(PACKET_SECONDS)
+        buffer = channel.get_buffer(-1)
+        count = min(len(buffer), len(data), PACKET_BYTES)
+        buffer[:count], data = data[:count], data[count:]
+        channel.buffer_updated(count)
 
 
 async def receive_result(byte_count):
-    """The link delivers `byte_count` bytes of the reply. The site's channel has a remote worker's timeout too."""
-    reader, is_ready = asyncio.StreamReader(), asyncio.Event()
-    with closing(
-        Channel(reader, create_writer([]), messages.WorkerToSite, messages.SILENCE_TIMEOUT_SECONDS)
-    ) as channel:
-        worker = ConnectedWorker("worker", channel, None, None)
-        service = asyncio.create_task(worker.serve_channel((), is_ready.set))
-        reader.feed_data(encode_message(messages.Ready(NODE_VERSION)))
-        await is_ready.wait()
-        link = asyncio.create_task(feed_slowly(reader, encode_message(messages.Executed(0, RESULT))[:byte_count]))
-        try:
-            return await worker._execute_calls(0, [ComputeResult(b"")])
-        finally:
-            link.cancel()
-            service.cancel()
-            await asyncio.wait([link, service])
+    connect_channel(channel := Channel(messages.WorkerToSite))
+    worker, is_ready = ConnectedWorker("worker", channel, None, None), asyncio.Event()
+    service = asyncio.create_task(worker.serve_channel((), is_ready.set))
+    await asyncio.gather(deliver_message(channel, messages.Ready(NODE_VERSION)), is_ready.wait())
+    link = asyncio.create_task(deliver_message(channel, messages.Executed(0, CallOutput(DATA)), byte_count))
+    try:
+        return await worker._execute_calls(0, [ComputeResult(b"")])
+    finally:
+        service.cancel()
+        await asyncio.wait([link, service])
 
 
-def test_result_that_takes_longer_than_every_timeout_arrives():
-    assert run_on_virtual_loop(receive_result(None)) == RESULT
+async def receive_data(byte_count):
+    connect_channel(channel := SiteChannel(lambda _: deliver_message(channel, messages.DataRead(0, DATA), byte_count)))
+    return await channel.receive_message()
 
 
-def test_worker_is_lost_if_its_result_stops_arriving():
-    with pytest.raises(WorkerLostError):
-        run_on_virtual_loop(receive_result(10 << 20))
+def test_message_that_takes_longer_than_every_timeout_arrives():
+    assert run_on_virtual_loop(receive_result(None)) == CallOutput(DATA)
+    assert run_on_virtual_loop(receive_data(None)).data == DATA
+
+
+@pytest.mark.parametrize(("receive", "error"), [(receive_result, WorkerLostError), (receive_data, ConnectionError)])
+def test_message_that_stops_arriving_times_out(receive, error):
+    with pytest.raises(error):
+        run_on_virtual_loop(receive(100))

@@ -16,7 +16,7 @@ from fedmatch.protocol.calls import CallOutput, ComputeResult, ContinueRound, Fi
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.site.daemon.workers import messages, selection, service, threads
 from fedmatch.site.daemon.workers.base import RunInputs
-from fedmatch.site.daemon.workers.channel import Channel
+from fedmatch.site.daemon.workers.channel import open_socket_channel
 from fedmatch.site.daemon.workers.connection import ConnectedWorker
 from fedmatch.site.daemon.workers.model import PooledModel
 from fedmatch.site.daemon.workers.selection import WorkerSelector
@@ -57,13 +57,15 @@ async def connect_workers(count):
     """Yield a model, and each worker with the transport of its own end."""
     transports, tasks = {}, []
     for index in range(count):
-        site_streams, worker_streams = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
-        worker = ConnectedWorker(f"worker {index}", Channel(*site_streams, messages.WorkerToSite), None, None)
-        worker_service = service.WorkerService(Channel(*worker_streams, messages.SiteToWorker), 1)
+        site_socket, worker_socket = socket.socketpair()
+        site_channel = await open_socket_channel(site_socket, messages.WorkerToSite)
+        worker = ConnectedWorker(f"worker {index}", site_channel, None, None)
+        worker_channel = await open_socket_channel(worker_socket, messages.SiteToWorker)
+        worker_service = service.WorkerService(worker_channel, 1)
         tasks.append(asyncio.create_task(worker_service.serve_site(messages.Initialize(()), str)))
         tasks.append(asyncio.create_task(worker.serve_channel([], (is_initialized := asyncio.Event()).set)))
         await is_initialized.wait()
-        transports[worker] = worker_streams[1].transport
+        transports[worker] = worker_channel.transport
     record, own_threads = create_record(0), threads.ThreadWorker(1, 1)
     inputs = RunInputs(SimpleNamespace(digest="digest"), record.request.spec, None)
     selector = WorkerSelector(lambda: [worker for worker in transports if worker.is_ready], own_threads)
@@ -98,11 +100,11 @@ def test_run_leaves_a_silent_worker_which_is_ready_again_when_it_resumes():
         async with connect_workers(2) as (model, transports):
             (worker, transport), _ = transports.items()
             outputs = [await model.compute_output(call) for call in CALLS[:4]]
-            worker._channel._writer.transport.pause_reading()
+            worker._channel.transport.pause_reading()
             outputs += [await model.compute_output(call) for call in CALLS[4:]]
             while worker.is_ready:
                 await asyncio.sleep(0.01)
-            worker._channel._writer.transport.resume_reading()
+            worker._channel.transport.resume_reading()
             while not worker.is_ready:
                 await asyncio.sleep(0.01)
             assert not transport.is_closing()

@@ -2,7 +2,6 @@
 dataset roots. Standard input is its channel to the site.
 """
 
-import asyncio
 import os
 import socket
 import sys
@@ -13,7 +12,7 @@ import uvloop
 
 from fedmatch.datasets.verified import VerifiedDataset
 from fedmatch.method.self_test import check_kernels
-from fedmatch.site.daemon.workers.channel import BUFFER_BYTES, Channel
+from fedmatch.site.daemon.workers.channel import open_socket_channel
 from fedmatch.site.daemon.workers.messages import Initialize, SiteToWorker
 from fedmatch.site.daemon.workers.service import WorkerService
 from fedmatch.site.storage.datasets import open_copies
@@ -21,8 +20,8 @@ from fedmatch.system import configure_allocator, exit_with_parent
 
 
 async def _serve_parent(thread_count: int, site_directory: Path, *dataset_roots: Path) -> None:
-    streams = await asyncio.open_unix_connection(sock=socket.socket(fileno=os.dup(0)), limit=BUFFER_BYTES)
-    service = WorkerService(channel := Channel(*streams, SiteToWorker), thread_count, site_directory)
+    channel = await open_socket_channel(socket.socket(fileno=os.dup(0)), SiteToWorker)
+    service = WorkerService(channel, thread_count, site_directory)
 
     @cache
     def open_dataset(digest: str) -> VerifiedDataset:

@@ -1,56 +1,76 @@
 """Messages on a stream between a site process and a worker, each after its length."""
 
 import asyncio
+import socket
 from collections.abc import Callable
-from typing import Any
+from typing import Any, cast
 
 import msgspec
+import numpy as np
 
-BUFFER_BYTES = 16 << 20
-"""A stream with this limit does not pause its transport in the middle of a result."""
 _HEADER_BYTES = 8
-_PART_BYTES = 1 << 20
-"""Each part of a message ends the silence, because a heartbeat waits behind the whole message."""
 _ENCODER = msgspec.msgpack.Encoder()
 
 
-class Channel:
-    """`received_type` is the union of the messages that the other end sends."""
+class Channel(asyncio.BufferedProtocol):
+    """`received_type` is the union of the messages that the other end sends.
 
-    def __init__(
-        self,
-        reader: asyncio.StreamReader,
-        writer: asyncio.StreamWriter,
-        received_type: Any,
-        timeout_seconds: float | None = None,
-    ) -> None:
-        self._timeout_seconds = timeout_seconds
+    The transport writes each message straight into its buffer. A `StreamReader` would copy a result three more times.
+    """
+
+    transport: asyncio.Transport
+
+    def __init__(self, received_type: Any) -> None:
+        self._decoder = msgspec.msgpack.Decoder(received_type)
         self.on_progress: Callable[[], object] = bool
-        """Called whenever a part of a message has arrived."""
-        self._reader, self._writer, self._decoder = reader, writer, msgspec.msgpack.Decoder(received_type)
+        """Called whenever bytes have arrived. A heartbeat waits behind the whole of a long message."""
+        self._header = self._buffer = memoryview(bytearray(_HEADER_BYTES))
+        self._offset = 0
+        self._bodies = asyncio.Queue[memoryview | None]()
+        """None follows the last one."""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._bodies.put_nowait(None)
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._buffer[self._offset :]
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self.on_progress()
+        self._offset += nbytes
+        if self._offset < len(self._buffer):
+            return
+        if self._buffer is self._header:
+            self._buffer = np.empty(int.from_bytes(self._header), np.uint8).data
+        else:
+            self._bodies.put_nowait(self._buffer)
+            self._buffer = self._header
+        self._offset = 0
 
     def send_message(self, message: msgspec.Struct) -> None:
         """Never blocks, and does nothing once the stream is closed."""
-        if not self._writer.is_closing():
+        if not self.transport.is_closing():
             data = _ENCODER.encode(message)
-            self._writer.writelines((len(data).to_bytes(_HEADER_BYTES), data))
+            self.transport.writelines((len(data).to_bytes(_HEADER_BYTES), data))
 
     async def receive_message(self) -> Any:
-        """Raise `ConnectionError` once the stream is closed, and `TimeoutError` if it is silent for the timeout."""
+        """Raise `ConnectionError` once the stream is closed."""
+        if (body := await self._bodies.get()) is None:
+            self._bodies.put_nowait(None)
+            raise ConnectionResetError("the channel is closed")
         try:
-            async with asyncio.timeout(self._timeout_seconds) as timeout:
-                byte_count, parts = int.from_bytes(await self._reader.readexactly(_HEADER_BYTES)), []
-                for offset in range(0, byte_count, _PART_BYTES):
-                    parts.append(await self._reader.readexactly(min(byte_count - offset, _PART_BYTES)))
-                    self.on_progress()
-                    if self._timeout_seconds:
-                        timeout.reschedule(asyncio.get_running_loop().time() + self._timeout_seconds)
-            return self._decoder.decode(b"".join(parts))
-        except asyncio.IncompleteReadError as error:
-            raise ConnectionResetError("the channel is closed") from error
+            return self._decoder.decode(body)
         except msgspec.DecodeError as error:
             raise ConnectionError("a message is invalid; the site and its workers need the same release") from error
 
     def close(self) -> None:
-        if not self._writer.is_closing():
-            self._writer.transport.abort()
+        if not self.transport.is_closing():
+            self.transport.abort()
+
+
+async def open_socket_channel(connected_socket: socket.socket, received_type: Any) -> Channel:
+    loop = asyncio.get_running_loop()
+    return (await loop.create_unix_connection(lambda: Channel(received_type), sock=connected_socket))[1]

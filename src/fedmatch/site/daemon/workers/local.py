@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from typing import NamedTuple
 
-from fedmatch.site.daemon.workers.channel import BUFFER_BYTES, Channel
+from fedmatch.site.daemon.workers.channel import Channel, open_socket_channel
 from fedmatch.site.daemon.workers.messages import WorkerToSite
 from fedmatch.site.storage.layout import SiteLayout
 
@@ -34,7 +34,7 @@ async def start_local_worker(layout: SiteLayout, thread_count: int, added_nicene
     command = [sys.executable, "-P", "-m", "fedmatch.site.daemon.workers", *arguments]
     own_socket, worker_socket = socket.socketpair()
     with worker_socket:
-        channel = Channel(*await asyncio.open_unix_connection(sock=own_socket, limit=BUFFER_BYTES), WorkerToSite)
+        channel = await open_socket_channel(own_socket, WorkerToSite)
         # In its own process group, the worker gets no SIGINT from the site's terminal.
         process = subprocess.Popen(command, stdin=worker_socket.fileno(), process_group=0)
     with suppress(OSError):  # A system call filter may forbid it.

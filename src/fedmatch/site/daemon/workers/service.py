@@ -45,7 +45,7 @@ class WorkerService:
         self._replies: dict[int, asyncio.Future[bytes | messages.Failure]] = {}
 
     async def serve_site(self, message: messages.SiteToWorker, create_view: _CreateView) -> None:
-        """Start with `message`. Raise an exception group with an `OSError` when the channel is closed or silent."""
+        """Start with `message`. Raise an exception group with an `OSError` when the channel is closed."""
         get_view = lru_cache(1)(create_view)  # The arrays by meta-cell of the last dataset stay in memory.
         async with asyncio.TaskGroup() as tasks:
             while True:

@@ -8,7 +8,7 @@ from pathlib import Path
 from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.pki.pairs import create_pair_context
 from fedmatch.site.daemon.workers import messages
-from fedmatch.site.daemon.workers.channel import BUFFER_BYTES, Channel
+from fedmatch.site.daemon.workers.channel import Channel
 from fedmatch.site.storage.workers import list_worker_directories, read_worker_config
 
 _CONNECT_TIMEOUT_SECONDS = 3.0
@@ -24,10 +24,12 @@ async def dial_worker(directory: Path) -> AsyncIterator[Channel]:
     context = await asyncio.to_thread(create_pair_context, directory, is_server=False)
     try:
         async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
-            streams = await asyncio.open_connection(config.host, config.port, ssl=context, limit=BUFFER_BYTES)
+            _, channel = await asyncio.get_running_loop().create_connection(
+                lambda: Channel(messages.WorkerToSite), config.host, config.port, ssl=context
+            )
     except OSError as error:
         raise UnavailableError(f"cannot reach {config.host}:{config.port}: {str(error) or 'timed out'}") from error
-    with closing(Channel(*streams, messages.WorkerToSite)) as channel:
+    with closing(channel):
         yield channel
 
 
