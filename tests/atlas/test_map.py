@@ -151,6 +151,17 @@ def test_another_version_gives_no_second_value_of_a_population(client):
     assert first.obs.astype(str).equals(second.obs.astype(str))
 
 
+def test_marker_is_found_in_another_spelling_unless_the_policy_forbids_it(cluster, client):
+    data = client.load_atlas_map("immune", markers=[MARKER, spelling := MARKER.lower()])
+    assert spelling != MARKER and not np.isnan(data[data.obs["side"] == "protein"].X).any()
+    np.testing.assert_array_equal(*data.X.T)
+    with (
+        change_policy(cluster, "protein-1", linkable_features=(get_links()[1][0],)),
+        pytest.raises(PolicyError, match=f"the release of marker {spelling}"),
+    ):
+        client.load_atlas_map("immune", markers=spelling)
+
+
 @pytest.mark.parametrize(
     ("site", "fields", "message"),
     [
@@ -247,8 +258,9 @@ def test_withdrawal_reaches_the_exports_and_the_map_until_an_update_replaces_the
         "protein-2 has withdrawn a donor"
         in load_atlas(get_directory(cluster, "rna-1"), "immune").uns["atlas"]["notice"]
     )
-    with pytest.raises(InputError, match=r"site protein-2: a donor has been withdrawn.*atlas update immune"):
-        client.load_atlas_map("immune")
+    for options in ({}, {"markers": "*"}, {"markers": MARKER, "metacells": True}):
+        with pytest.raises(InputError, match=r"site protein-2: a donor has been withdrawn.*atlas update immune"):
+            client.load_atlas_map("immune", **options)
     with pytest.warns(UserWarning, match="has withdrawn a donor"):
         assert json.loads(client.load_atlas_map("immune", skip="protein-2").uns["atlas_map"]["skipped"]) == [
             "protein-2"

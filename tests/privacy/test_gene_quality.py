@@ -68,6 +68,13 @@ def test_absent_and_withheld_genes_have_the_same_bytes(arrays):
         assert len({array[..., GENES.index(gene)].tobytes() for gene in WITHHELD_GENES}) == 1
 
 
+@pytest.mark.parametrize("other_genes", [[], ["SHARED"]])
+def test_gene_that_the_source_lacks_fails_no_request_and_has_the_same_bytes(consortium, run, arrays, other_genes):
+    other_run = consortium.complete_run(DATASET)
+    for name, array in receive_arrays(consortium, other_run, ["ABSENT2", *other_genes]).items():
+        assert array.tobytes() == arrays[name][..., list(map(GENES.index, ["ABSENT", *other_genes]))].tobytes()
+
+
 def test_flag_shows_neither_one_cell_nor_a_clone_nor_whether_one_donor_has_the_lost_signal(arrays):
     shared, one_cell, clone, one_donor, two_donors = arrays["is_suppressed"][
         [GENES.index(gene) for gene in SHARED_GENES]

@@ -12,13 +12,12 @@ import numpy as np
 from fedmatch.arrays import Array, Arrays, decode_arrays, describe_arrays, encode_arrays
 from fedmatch.atlas.alignment.site import average_populations, get_shared_populations
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.links.resolve import GeneIndex
 from fedmatch.numerics.embedding import DIMENSION_COUNT
 from fedmatch.protocol.atlas import MapTable
 from fedmatch.protocol.messages import MAX_MESSAGE_BYTES
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.releases.gene_quality import SharedPopulations
-from fedmatch.releases.genes import convert_values
+from fedmatch.releases.genes import convert_values, find_gene_names
 from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, Sender
 from fedmatch.releases.levels import compute_level_factors
 from fedmatch.releases.profiles import compute_profiles
@@ -51,8 +50,7 @@ def _find_features(dataset: PreparedDataset, names: Sequence[str]) -> list[str |
     """Return the dataset's spelling of each of `names`, or None if it lacks one."""
     if dataset.side == "protein":
         return [name if name in dataset.linkable_features else None for name in names]
-    features, index = set(dataset.feature_names), GeneIndex(dataset.feature_names)
-    return [name if name in features else next(iter(index.find_genes(name)), None) for name in names]
+    return find_gene_names(dataset.feature_names, names)
 
 
 def _read_means(dataset: PreparedDataset, sender: Sender, names: Sequence[str], has_metacells: bool) -> Array:

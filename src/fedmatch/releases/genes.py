@@ -1,8 +1,8 @@
 """Gene imputation: the smoothed pool mean of each requested gene in each pair's meta-cell.
 
-The array `values` is float16[pair, gene]. A gene that would be constant is withheld: it is NaN, and 0 in the arrays
-`is_suppressed` and `predictabilities`, both uint8[gene]. Earlier versions have only `values`, in which version 1 marks
-each suppressed value with NaN.
+The array `values` is float16[pair, gene]. A gene that is absent or would be constant is withheld: it is NaN, and 0 in
+the arrays `is_suppressed` and `predictabilities`, both uint8[gene]. Earlier versions have only `values`, in which
+version 1 marks each suppressed value with NaN.
 """
 
 from collections.abc import Callable, Sequence
@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays, decode_arrays, describe_arrays, encode_arrays, list_ranges
+from fedmatch.datasets.floors import PooledFeatures
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import PolicyError
 from fedmatch.links.resolve import GeneIndex
@@ -58,13 +59,18 @@ def get_column(request: ReleaseRequest) -> None:
     return None
 
 
+def find_gene_names(feature_names: Sequence[str], genes: Sequence[str]) -> list[str | None]:
+    """Return for each of `genes` the feature of that name, or else its first other spelling, or else None."""
+    names, index = set(feature_names), GeneIndex(feature_names)
+    return [gene if gene in names else next(iter(index.find_genes(gene)), None) for gene in genes]
+
+
 def find_gene_indices(feature_names: Sequence[str], genes: Sequence[str]) -> list[int]:
-    """Return the feature index of each of `genes`: the feature of that name, or else its first other spelling."""
-    indices, gene_index = {name: index for index, name in enumerate(feature_names)}, GeneIndex(feature_names)
-    features = {gene: [gene] if gene in indices else gene_index.find_genes(gene) for gene in genes}
-    if unknown_genes := [gene for gene in genes if not features[gene]]:
+    """Return the feature indices for `find_gene_names`, or raise `ReleaseError` if a gene has none."""
+    indices, names = {name: index for index, name in enumerate(feature_names)}, find_gene_names(feature_names, genes)
+    if unknown_genes := [gene for gene, name in zip(genes, names, strict=True) if name is None]:
         raise ReleaseError(f"the RNA source has no gene named {', '.join(map(repr, unknown_genes))}")
-    return [indices[features[gene][0]] for gene in genes]
+    return [indices[name] for name in filter(None, names)]
 
 
 def check_floors(dataset: PreparedDataset) -> None:
@@ -110,11 +116,21 @@ def convert_values(values: Array) -> Array:
     return values.astype(np.float16)
 
 
+def _pool_genes(sender: Sender, dataset: PreparedDataset, genes: Sequence[str]) -> PooledFeatures:
+    """A gene that the dataset lacks is pooled like one that no cell expresses."""
+    names, shape = find_gene_names(dataset.feature_names, genes), (len(genes), dataset.shared_metacell_count)
+    pooled = PooledFeatures(np.zeros(shape, np.float32), np.zeros(len(genes), np.float32), np.zeros(len(genes), bool))
+    if found := list(filter(None, names)):
+        for array, values in zip(pooled, sender.pool_genes(found), strict=True):
+            array[list(map(bool, names))] = values
+    return pooled
+
+
 def compute_release(
     request: ReleaseRequest, sender: Sender, dataset: PreparedDataset, result: Arrays
 ) -> ReleaseContent:
     """Average each meta-cell with its neighbours. That reads only pool means, so it reveals nothing beyond them."""
-    genes = sender.pool_genes(request.names)
+    genes = _pool_genes(sender, dataset, request.names)
     means = np.ascontiguousarray(genes.values.T)
     values = convert_values(_average_mutual_neighbors(means, dataset.neighbors[:], result["pair_metacells"]))
     is_released = (values != values[:1]).any(axis=0)

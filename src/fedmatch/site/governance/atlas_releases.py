@@ -10,11 +10,12 @@ from fedmatch.atlas.alignment.schema import is_valid_summary
 from fedmatch.atlas.alignment.site import get_shared_populations
 from fedmatch.datasets.prepared import FORMAT_VERSION, PreparedDataset
 from fedmatch.errors import PolicyError
+from fedmatch.links.resolve import find_markers
 from fedmatch.protocol.atlas import MapTable, PopulationRequest
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRequest, Signed
 from fedmatch.protocol.releases import ReleaseContent
-from fedmatch.site.governance.policy import RunAuthority
+from fedmatch.site.governance.policy import RunAuthority, is_allowed
 
 
 class AtlasDataset(NamedTuple):
@@ -91,6 +92,9 @@ def authorize_populations(
     prepared = _authorize_runs(registry, dataset)
     if dataset.label_column:
         rules.check_column(dataset.label_column)
+    if prepared.side == "protein":  # Only among the allowed markers, so that a refusal names no other.
+        allowed = [name for name in prepared.linkable_features if is_allowed(rules.linkable_features, name)]
+        features = tuple(next(iter(find_markers(allowed, name)), name) for name in features)
     for feature in features:
         (rules.check_gene if prepared.side == "rna" else rules.check_marker)(feature)
     if table == "metacells" and not rules.atlas_metacells:
