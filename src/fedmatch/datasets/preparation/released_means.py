@@ -25,22 +25,29 @@ from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.preparation.zero_levels import ZeroLevels
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
-from fedmatch.numerics.kernels import compile_borrowing
+from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
 from fedmatch.numerics.linear_algebra import sum_rows
 
 _Result = TypeVar("_Result")
 
 
+@compile_inlined
+def _split_member(member: np.uint64) -> tuple[np.uint64, np.uint64]:
+    """Return the meta-cell and the stratum."""
+    return np.uint64(np.uint32(member)), member >> np.uint64(32)
+
+
 @compile_borrowing
-def _add_column(
-    column: Column, cells: Array, groups: Array, background: float, contributors: Contributors, members: Array
-) -> None:
-    """`cells` has each row's meta-cell and stratum. `members` gets those of the entries, for the second pass."""
+def _find_members(rows: Array, cells: Array, members: Array) -> None:
     for entry in range(len(members)):
-        row = np.uint32(column.rows[entry])
-        members[entry, 0], members[entry, 1] = cells[row, 0], cells[row, 1]
+        members[entry] = cells[np.uint32(rows[entry])]
+
+
+@compile_borrowing
+def _add_column(values: Array, members: Array, groups: Array, background: float, contributors: Contributors) -> None:
     for entry in range(len(members)):
-        add_contributor(contributors, members[entry, 0], groups[members[entry, 1]], column.values[entry], background)
+        metacell, stratum = _split_member(members[entry])
+        add_contributor(contributors, metacell, groups[stratum], values[entry], background)
 
 
 @compile_borrowing
@@ -49,7 +56,8 @@ def _add_capped_column(
 ) -> None:
     """A row of `stratum_sums` has the capped values, their squares, and the signals without caps or suppression."""
     for entry in range(len(members)):
-        pool, stratum, value = pools.indices[members[entry, 0]], members[entry, 1], values[entry]
+        metacell, stratum = _split_member(members[entry])
+        pool, value = pools.indices[metacell], values[entry]
         cap = pools.caps[pool]
         capped = np.float64(value if value < cap else cap) if pool else 0.0
         pool_sums[pool] += capped
@@ -93,10 +101,8 @@ class _ColumnPooler:
         strata = self._pooler.strata.indices if self._pooler.strata else membership.groups
         stratum_count = self._pooler.strata.cell_counts.size if self._pooler.strata else self._pooler.group_count
         # A further meta-cell, which is suppressed, and a further stratum take the local cells.
-        self._cells = np.where(
-            is_shared, [membership.metacells, strata], [[self._pooler.shared_count], [stratum_count]]
-        )
-        self._cells = self._cells.T.astype(np.uint32, order="C")
+        metacells = np.where(is_shared, membership.metacells, self._pooler.shared_count)
+        self._cells = (np.where(is_shared, strata, stratum_count).astype(np.int64) << 32 | metacells).view(np.uint64)
         self._stratum_groups = np.zeros(stratum_count + 1, np.uint32)
         self._stratum_groups[strata[is_shared]] = membership.groups[is_shared]
         self._backgrounds = backgrounds = np.zeros(len(dataset.feature_factors), np.float32)
@@ -111,9 +117,10 @@ class _ColumnPooler:
             self._zero_levels = ZeroLevels(donors, is_shared)
 
     def _average_column(self, column: Column, feature: int, background: float) -> PoolMeans:
-        pooler, members = self._pooler, np.empty((len(column.rows), 2), np.uint32)
+        pooler, members = self._pooler, np.empty(len(column.rows), np.uint64)
+        _find_members(column.rows, self._cells, members)  # Later, it would evict the records from the cache.
         contributors = create_contributors(pooler.shared_count + 1, pooler.group_count)
-        _add_column(column, self._cells, self._stratum_groups, background, contributors, members)
+        _add_column(column.values, members, self._stratum_groups, background, contributors)
         pools = pooler.build_pools(contributors, background)
         sums, stratum_sums = np.zeros(len(pools.caps)), np.zeros((len(self._stratum_groups), 3))
         padded_pools = pools._replace(indices=np.append(pools.indices, np.uint32(0)))
