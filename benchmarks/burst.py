@@ -93,6 +93,12 @@ def read_core_seconds(cluster: LocalCluster) -> dict[str, float]:
     return {role: sum(map(read_node_core_seconds, list_running_processes(cluster, role))) for role in _ROLES}
 
 
+def read_worker_core_seconds(cluster: LocalCluster) -> float:
+    """Return the part of the sites' CPU time that is not that of their main processes."""
+    sites = list_running_processes(cluster, "site")
+    return sum(read_node_core_seconds(site) - sum(site.cpu_times()[:2]) for site in sites)
+
+
 def read_status_bytes(process: psutil.Process, field_name: str) -> int:
     return int(re.search(rf"{field_name}:\s+(\d+) kB", Path(f"/proc/{process.pid}/status").read_text())[1]) * 1024
 
@@ -171,11 +177,12 @@ def check_records(scorer: ResultScorer, records: list[RunRecord]) -> tuple[list[
 def measure_burst(cluster: LocalCluster, scorer: ResultScorer, seed: int, arguments: argparse.Namespace) -> dict:
     client, pairs, plans = plan_burst(cluster, seed, arguments)
     load_average = os.getloadavg()[0]
-    start_seconds = read_core_seconds(cluster)
+    start_seconds, start_worker_seconds = read_core_seconds(cluster), read_worker_core_seconds(cluster)
     burst = execute_runs(client, plans[SINGLE_RUN_COUNT:])
     core_seconds = {
         role: (seconds - start_seconds[role]) / len(burst) for role, seconds in read_core_seconds(cluster).items()
     }
+    worker_seconds = (read_worker_core_seconds(cluster) - start_worker_seconds) / len(burst)
     single_runs = [execute_runs(client, [plan])[0] for plan in plans[:SINGLE_RUN_COUNT]]
 
     records = [client.get_record(plan.run_id) for plan in plans]
@@ -195,6 +202,7 @@ def measure_burst(cluster: LocalCluster, scorer: ResultScorer, seed: int, argume
         "site_upload_bytes_per_run": read_max_upload_bytes(cluster, {plan.run_id for plan in plans}),
         "peak_rss_bytes": max(peak_bytes.values()),
         "core_seconds_by_role": {role: round(seconds, 2) for role, seconds in core_seconds.items()},
+        "worker_core_seconds_per_run": round(worker_seconds, 2),
         "peak_rss_bytes_by_role": peak_bytes,
         "run_status_seconds": status_seconds,
         "load_average_before": round(load_average, 1),
