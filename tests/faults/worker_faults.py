@@ -24,7 +24,7 @@ def list_ready_workers(node):
         with suppress(psutil.Error, ProcessLookupError):
             has_result_thread = any(os.getpriority(os.PRIO_PROCESS, item.id) > child.nice() for item in child.threads())
             workers += [child] * (has_result_thread and child.nice() == site.nice())  # That of jobs is higher.
-    return workers
+    return [worker for worker in workers if not has_ended(worker)]  # A zombie can still have threads.
 
 
 def has_ended(process):

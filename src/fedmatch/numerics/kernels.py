@@ -10,12 +10,18 @@ from typing import Any, TypeVar, cast
 
 import numpy as np
 from numba import njit
+from numba.core.registry import cpu_target
 from numpy.typing import DTypeLike
 
 from fedmatch.arrays import Array
 from fedmatch.numerics.kernel_cache import KernelCache
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
+
+
+def load_compiler() -> None:
+    """Do now what takes half a second in the first call of any kernel, even of a cached one."""
+    cpu_target.target_context.refresh()
 
 
 def _compile_cached(function: _Function, **options: Any) -> _Function:

@@ -3,6 +3,7 @@ dataset roots. Standard input is its channel to the site.
 """
 
 import os
+import select
 import socket
 import sys
 from functools import cache, partial
@@ -12,8 +13,9 @@ import uvloop
 
 from fedmatch.datasets.verified import VerifiedDataset
 from fedmatch.method.self_test import check_kernels
+from fedmatch.numerics.kernels import load_compiler
 from fedmatch.site.daemon.workers.channel import open_socket_channel
-from fedmatch.site.daemon.workers.messages import Initialize, SiteToWorker
+from fedmatch.site.daemon.workers.messages import SiteToWorker
 from fedmatch.site.daemon.workers.service import WorkerService
 from fedmatch.site.storage.datasets import open_copies
 from fedmatch.system import configure_allocator, exit_with_parent
@@ -30,9 +32,7 @@ async def _serve_parent(thread_count: int, site_directory: Path, *dataset_roots:
 
     try:
         first_message = await channel.receive_message()
-        if isinstance(first_message, Initialize):  # The site sends it once it has compiled the kernels.
-            check_kernels()
-        await service.serve_site(first_message, lambda digest: open_dataset(digest).create_view())
+        await service.serve_site(first_message, lambda digest: open_dataset(digest).create_view(), check_kernels)
     except* ConnectionError:
         os._exit(0)  # The interpreter would wait for the calls in progress.
 
@@ -40,4 +40,6 @@ async def _serve_parent(thread_count: int, site_directory: Path, *dataset_roots:
 if __name__ == "__main__":
     exit_with_parent()
     configure_allocator()
+    if not select.select([0], [], [], 0)[0]:  # A starting site sends nothing until it has checked the kernels.
+        load_compiler()
     uvloop.run(_serve_parent(int(sys.argv[1]), *map(Path, sys.argv[2:])))

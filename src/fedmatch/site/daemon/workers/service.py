@@ -44,14 +44,21 @@ class WorkerService:
         self._request_ids = count()
         self._replies: dict[int, asyncio.Future[bytes | messages.Failure]] = {}
 
-    async def serve_site(self, message: messages.SiteToWorker, create_view: _CreateView) -> None:
-        """Start with `message`. Raise an exception group with an `OSError` when the channel is closed."""
+    async def serve_site(
+        self, message: messages.SiteToWorker, create_view: _CreateView, check_kernels: Callable[[], object] = bool
+    ) -> None:
+        """Start with `message`. Raise an exception group with an `OSError` when the channel is closed.
+
+        `check_kernels` blocks the event loop while a thread reads the datasets of `Initialize`.
+        """
         get_view = lru_cache(1)(create_view)  # The arrays by meta-cell of the last dataset stay in memory.
         async with asyncio.TaskGroup() as tasks:
             while True:
                 match message:
                     case messages.Initialize(dataset_digests):
-                        tasks.create_task(self._initialize(get_view, dataset_digests))
+                        preload = self._loop.run_in_executor(None, _preload_datasets, get_view, dataset_digests)
+                        check_kernels()
+                        tasks.create_task(self._initialize(preload))
                     case messages.Ping():
                         digests = tuple(self.damaged_digests.pop() for _ in range(len(self.damaged_digests)))
                         self._channel.send_message(messages.Heartbeat(digests))
@@ -80,10 +87,8 @@ class WorkerService:
         self._channel.send_message(messages.ReadData(request_id, request))
         return await reply
 
-    async def _initialize(self, get_view: _CreateView, dataset_digests: Iterable[str]) -> None:
-        for digest in dataset_digests:
-            with suppress(FedmatchError):  # A run on that dataset reports it.
-                await asyncio.to_thread(_preload_dataset, get_view, digest)
+    async def _initialize(self, preload: Awaitable[None]) -> None:
+        await preload
         gc.freeze()
         populate_heap(_HEAP_BYTES)
         await self._threads.start_threads()
@@ -109,6 +114,12 @@ class WorkerService:
         except Exception as error:
             output = encode_failure(error)
         self._channel.send_message(messages.Executed(request_id, output))
+
+
+def _preload_datasets(get_view: _CreateView, digests: Iterable[str]) -> None:
+    for digest in digests:
+        with suppress(FedmatchError):  # A run on that dataset reports it.
+            _preload_dataset(get_view, digest)
 
 
 def _preload_dataset(get_view: _CreateView, digest: str) -> None:
