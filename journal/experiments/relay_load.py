@@ -32,7 +32,7 @@ from fedmatch.transport.endpoints import maintain_connection
 
 RUN_COUNT, ROUND_COUNT = 40, 9
 SITE_LINK = LinkOptions(messages.ServerToSite, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
-UPLOAD_BYTES = int(1e6 * float(sys.argv[2] if len(sys.argv) > 2 else 2.3))
+UPLOAD_BYTES = int(1e6 * float(sys.argv[2] if len(sys.argv) > 2 else 1.41))
 SITES = [f"{side}-{number}" for number in range(1, 8) for side in SIDES]
 
 
@@ -42,7 +42,7 @@ class Model:
             return calls.CallOutput()
         if not isinstance(call, calls.ContinueRound):
             self.round_index = call.round_index if isinstance(call, calls.StartRound) else self.round_index + 1
-            self.sizes = [UPLOAD_BYTES // 24] * (2 if self.round_index in (0, 1, ROUND_COUNT - 1) else 1)
+            self.sizes = [UPLOAD_BYTES // 23] * (2 if self.round_index in (0, 1) else 1)
             if self.round_index == ROUND_COUNT - 1:
                 self.sizes[-1] *= 13
         return calls.CallOutput(bytes(self.sizes.pop(0)), not self.sizes)
@@ -117,7 +117,7 @@ class Site:
 async def solve_round(message):
     metrics = {f"metric_{index}": (0.5,) * 20 for index in range(9)}
     report = RoundReport(1, 1, message.position.round_index == ROUND_COUNT - 1, metrics=metrics)
-    assignments = {side: bytes(len(summary) * 9 // 10) for side, summary in message.summaries.items()}
+    assignments = {side: bytes(len(summary) * 6 // 10) for side, summary in message.summaries.items()}
     return messages.create_solved(message, assignments, report)
 
 

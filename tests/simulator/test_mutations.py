@@ -40,7 +40,7 @@ MUTATIONS = {
     "fsync of a new directory": (files.create_directory, "sync_path(directory.parent)", "pass", "unaudited arrays"),
     "fsync of the log": (files._write_and_flush, "os.fdatasync(descriptor)", "pass", "unaudited arrays"),
     "directory entry of a segment": (files.write_at_offset, "sync_path(path.parent)", "pass", "unaudited arrays"),
-    "mirror of the log": (log.WriteAheadLog._start_group, "in paths]", "in paths[:1] * 2]", "unaudited"),
+    "mirror of the log": (log.WriteAheadLog._start_group, "segment.paths]", "segment.paths[:1] * 2]", "unaudited"),
     "records of an applied segment": (
         SiteState._apply_segments,
         "self.records.update_index()",

@@ -23,8 +23,8 @@ from fedmatch.server.shards import SolveContext
 
 _LOGGER = logging.getLogger(__name__)
 _LEDGER_RETRY_SECONDS = 1.0
-_GROUP_SECONDS = 0.01
-"""The least interval between a transaction and one that nobody waits for yet. It is shorter than a solve."""
+_GROUP_SECONDS_PER_RUN, _MAX_GROUP_SECONDS = 0.002, 0.05
+"""The least interval between a transaction and one that nobody waits for yet. Rounds get longer with the load too."""
 _Changes = list[tuple[RunRecord | None, RunRecord]]
 _SETTLED_RUNS = Counter("fedmatch_runs_settled", "Runs whose outcome this server has learned.", ["state"])
 _RUN_SECONDS = Histogram(
@@ -156,7 +156,8 @@ class RunTable:
     def defer_write(self, record: RunRecord) -> None:
         """Store `record` soon, with others. Its `ActiveRun` shows when that has succeeded."""
         if not self._deferred_records:
-            delay_seconds = self._write_time + _GROUP_SECONDS - time.monotonic()
+            group_seconds = min(_GROUP_SECONDS_PER_RUN * len(self.active), _MAX_GROUP_SECONDS)
+            delay_seconds = self._write_time + group_seconds - time.monotonic()
             asyncio.get_running_loop().call_later(max(delay_seconds, 0.0), self._start_deferred_writes)
         self._deferred_records.append(record)
 

@@ -73,7 +73,8 @@ class Permissions:
             inputs = object()
         now = time.monotonic()
         if inputs != self._inputs:
-            self._inputs, self._stable_time = inputs, now + _TIMESTAMP_RESOLUTION_SECONDS
+            self._stable_time = now + _TIMESTAMP_RESOLUTION_SECONDS
+        self._inputs = inputs  # Also if equal: a reloaded catalog is then compared by value only once.
         if self._read_time < self._stable_time or now > self._expiry_time:
             self._results, self._expiry_time = {}, now + _MAX_AGE_SECONDS
             self.revision += 1

@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 from typing import NamedTuple
 
 from prometheus_client import Summary
@@ -30,6 +31,7 @@ _GROUP_SECONDS = Summary("fedmatch_site_group_commit_seconds", "Time from the st
 @dataclass(eq=False)
 class Segment:
     name: str
+    paths: list[Path]
     entries: list[Entry] = field(default_factory=list)
     """Those that are committed."""
     checkpoint_run_ids: set[str] = field(default_factory=set)
@@ -79,8 +81,9 @@ class WriteAheadLog:
     def recover_segments(self) -> list[Entry]:
         """Return the entries of earlier processes. A killed one may have left them unflushed."""
         run_ids = self._files.list_checkpoint_run_ids()
-        self.segments += [Segment(name, self._files.read_entries(name), run_ids) for name in self._files.list_names()]
-        paths = [path for segment in self.segments for path in self._files.get_paths(segment.name)]
+        for name in self._files.list_names():
+            self.segments.append(Segment(name, self._files.get_paths(name), self._files.read_entries(name), run_ids))
+        paths = [path for segment in self.segments for path in segment.paths]
         for path in (*paths, *self._files.roots, *(root.parent for root in self._files.roots)):
             with suppress(OSError):  # It does not exist, or its disk is failing.
                 sync_path(path)
@@ -119,7 +122,8 @@ class WriteAheadLog:
 
     def _create_segment(self) -> Segment:
         self._name_time = max(datetime.now(UTC), self._name_time + timedelta(microseconds=1))
-        self.segments.append(Segment(f"{self._name_time:{TIME_FORMAT}}-{uuid.uuid4().hex[:8]}"))
+        name = f"{self._name_time:{TIME_FORMAT}}-{uuid.uuid4().hex[:8]}"
+        self.segments.append(Segment(name, self._files.get_paths(name)))
         return self.segments[-1]
 
     def _start_group(self) -> None:
@@ -134,8 +138,8 @@ class WriteAheadLog:
             segment.byte_count += request.byte_count
             segment.checkpoint_run_ids.update(e.run_id for e in request.entries if isinstance(e, CheckpointEntry))
             parts += frames
-        data, paths = b"".join(parts), self._files.get_paths(segment.name)
-        writes = [loop.run_in_executor(self._executor, write_at_offset, path, data, offset) for path in paths]
+        data = b"".join(parts)
+        writes = [loop.run_in_executor(self._executor, write_at_offset, path, data, offset) for path in segment.paths]
         segment.pending_group_count += 1
         self._groups.append(_Group(segment, requests, writes, time.monotonic()))
         for write in writes:
@@ -167,5 +171,5 @@ class WriteAheadLog:
                 request.completion.set_exception(error) if error else request.completion.set_result(None)
 
     def delete_files(self, segment: Segment) -> None:
-        for path in self._files.get_paths(segment.name):
+        for path in segment.paths:
             delete_path(path)

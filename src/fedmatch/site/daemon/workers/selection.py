@@ -45,6 +45,10 @@ class WorkerSelector:
         A round stays in its `current` worker. A result leaves that for one with fewer results.
         """
         workers = self.list_usable_workers()
+        if not (attempted or kind.is_result):  # The usual case, without ranking all workers.
+            for worker in current:
+                if worker in workers and not self._is_overdue(worker, kind):
+                    return worker
         if attempted:
             if any(worker in workers and not self._is_overdue(worker, kind) for worker in attempted):
                 return None
