@@ -6,7 +6,7 @@ import shutil
 from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import numpy as np
 import pytest
@@ -275,3 +275,21 @@ def test_log_that_cannot_be_applied_stops_growing(sites, monkeypatch):
     assert "No space" in send_step(sites, record).reason
     apply_whole_log(site)
     assert isinstance(send_step(sites, record), messages.StepOutput)
+
+
+def test_first_step_does_not_repeat_the_checks_of_the_opening(sites, monkeypatch):
+    monkeypatch.setattr(permissions, "_TIMESTAMP_RESOLUTION_SECONDS", 0.0)
+    monkeypatch.setattr(permissions, "_MAX_AGE_SECONDS", 3600.0)
+    sites.start_site("rna")
+    monkeypatch.setattr(registry := sites.rna.host.registry, "authorize_run", Mock(wraps=registry.authorize_run))
+    start_run(sites)
+    assert registry.authorize_run.call_count == 1
+
+
+def test_input_that_was_reloaded_is_compared_by_value_only_once():
+    catalog = MagicMock()
+    catalog.__eq__.return_value = True
+    site_permissions = permissions.Permissions(Mock(side_effect=[[MagicMock()], *[[catalog]] * 3]), AsyncMock())
+    for _ in range(4):
+        site_permissions.refresh_inputs()
+    assert catalog.__eq__.call_count == 1

@@ -5,7 +5,7 @@ The changes that a request makes are staged in a transaction, which one group co
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -25,7 +25,7 @@ from fedmatch.protocol.records import OutcomeStage, RunRecord, advance_outcome
 from fedmatch.replication.ledger import LedgerError
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.daemon.computation import RunModel
-from fedmatch.site.daemon.outbox import Outbox
+from fedmatch.site.daemon.outbox import Outbox, get_arrays_key
 from fedmatch.site.daemon.permissions import Permissions
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.replays import ReplayQueue
@@ -171,8 +171,9 @@ class SiteHost:
         return outgoing
 
     async def _check_parties(self, record: RunRecord, serial_number: str | None) -> None:
-        key = "parties", record.run_id, record.has_result, serial_number
-        await self.permissions.check(key, self.checks.check_parties, record, serial_number)
+        await self.permissions.check(_get_parties_key(record), self.checks.check_parties, record)
+        if serial_number:
+            await self.permissions.check(("partner", serial_number), self.checks.check_partner, serial_number)
 
     async def _check_round(self, record: RunRecord, message: messages.Step | messages.Accept) -> None:
         await self._check_parties(record, message.partner_serial_number)
@@ -219,7 +220,10 @@ class SiteHost:
         raise TypeError(f"a site cannot execute {type(instruction).__name__}")
 
     async def _check_request(self, transaction: Transaction, record: RunRecord) -> RunInputs:
+        permitted = self.permissions.get_results()
         inputs = await self.state.call_in_thread(self.checks.check_request, record)
+        permitted[_get_parties_key(record)] = None  # The check has included these two.
+        permitted[get_arrays_key(record)] = inputs.dataset.shared_metacell_count
         if inputs.needs_admission_mark:
             transaction.stage_entry(AdmissionEntry(record.run_id))
         return inputs
@@ -292,6 +296,10 @@ class SiteHost:
     def _update_files(self, record: RunRecord) -> None:
         self.storage.discard_obsolete_files(record)
         self._update_replay(record)
+
+
+def _get_parties_key(record: RunRecord) -> Hashable:
+    return "parties", record.run_id, record.has_result
 
 
 def _get_decisions(record: RunRecord) -> tuple[object, ...]:

@@ -1,5 +1,6 @@
 """The only way out of a serving site: authorize, append to the log, wait until it is durable, authorize again, send."""
 
+from collections.abc import Hashable
 from contextlib import nullcontext
 from pathlib import Path
 
@@ -22,6 +23,11 @@ _BLOCKING_KINDS = "release", "alignment", "populations"
 class _AuditEntries(list[AuditEntry]):
     def append_entry(self, entry: AuditEntry) -> None:
         self.append(entry)
+
+
+def get_arrays_key(record: RunRecord) -> Hashable:
+    """Return the key of the permission for the run's arrays, whose value is that of `Egress.authorize_arrays`."""
+    return "arrays", record.run_id
 
 
 class Outbox:
@@ -71,5 +77,5 @@ class Outbox:
         if get_message_rule(message).audit_kind in _BLOCKING_KINDS:
             return await self._state.call_in_thread(egress.authorize_message, message, server, record)
         if record is not None and get_step_output(message) is not None:
-            metacell_count = await self._permissions.check(("arrays", record.run_id), egress.authorize_arrays, record)
+            metacell_count = await self._permissions.check(get_arrays_key(record), egress.authorize_arrays, record)
         return egress.authorize_message(message, server, record, metacell_count)

@@ -80,10 +80,14 @@ class Permissions:
             self.revision += 1
         self._read_time = now
 
-    async def check(self, key: Hashable, decide: Callable[..., _Result], *arguments: Any) -> _Result:
-        """Return the result of the blocking `decide(*arguments)`, for which `key` stands. It raises to refuse."""
+    def get_results(self) -> dict[Hashable, Any]:
+        """Return the permissions under the current inputs. The caller may add one that it decides after this call."""
         if time.monotonic() > self._read_time + _MAX_IDLE_SECONDS:
             self.refresh_inputs()
-        if key not in (results := self._results):
+        return self._results
+
+    async def check(self, key: Hashable, decide: Callable[..., _Result], *arguments: Any) -> _Result:
+        """Return the result of the blocking `decide(*arguments)`, for which `key` stands. It raises to refuse."""
+        if key not in (results := self.get_results()):
             results[key] = await self._call_in_thread(decide, *arguments)
         return results[key]

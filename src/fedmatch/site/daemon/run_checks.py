@@ -39,15 +39,15 @@ class RunChecks:
             raise RejectionError("unavailable", messages.describe_upgrade(f"site {self.site}"))
         if record.notice_text:
             raise RejectionError("failed", record.notice_text)
-        self.check_parties(record, None)
+        self.check_parties(record)
         dataset = self.registry.authorize_run(record.request)
         is_new = record.is_new and not self.state.is_admitted(record.run_id)
         if is_new:
             self._admit_run(record)
         return RunInputs(dataset, self.get_selection(record), is_new)
 
-    def check_parties(self, record: RunRecord, partner_serial_number: str | None) -> None:
-        """Check that the steward has not removed the run, and that its researcher and partner are not revoked."""
+    def check_parties(self, record: RunRecord) -> None:
+        """Check that the steward has not removed the run, and that its researcher is not revoked."""
         if self.state.files.is_removed(record.run_id):
             self.state.files.delete_run_files(record.run_id)  # The steward's command misses a write that overlaps it.
             raise RejectionError("failed", "the site's steward has removed the run")
@@ -57,7 +57,9 @@ class RunChecks:
             except SignatureError as error:
                 has_started = record.commits or self.state.has_checkpoint(record.run_id)
                 raise RejectionError("failed" if has_started else "refused", str(error)) from error
-        if partner_serial_number and self.verifier.is_revoked(int(partner_serial_number, 16)):
+
+    def check_partner(self, serial_number: str) -> None:
+        if self.verifier.is_revoked(int(serial_number, 16)):
             raise RejectionError("unavailable", "the certificate of its partner is revoked")
 
     def check_inconclusive_run(self, record: RunRecord, rejection_kind: messages.RejectionKind) -> None:
