@@ -39,3 +39,8 @@ A first rule against traces of a lineage refused 8 of this split's 16 runs, and 
 A site sends the positions that its populations had in the last succeeded version, if its dataset is unchanged, and the shard
 adds the rotation that fits them best. The header names that version, so the result does not depend on timing. When one of four
 RNA sites joins, the others' populations move by 0.05 to 0.14, on a sphere of radius 1.
+
+## Sweeps
+
+The alignment takes 7 ms for each run, mostly in its eight sweeps, which is 18 s for 2,500 runs. With four sweeps, the modality mixing of
+the two breast studies fell from 0.530 to 0.512, and with two to 0.504; six other splits changed by at most 0.011 in any figure but the axes' shift. So there are still eight.
