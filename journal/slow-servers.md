@@ -38,11 +38,33 @@ With real processes on 32 idle vCPUs, three servers and 40 runs, in one attempt 
 | Has hung for several seconds | 2.57 | 0.52 |
 | Hangs as the burst starts | 4.12 | 0.52 |
 
-The last case misses the target of half again. The probable cause is the wait of the clients at the hung owner.
+The last case missed the target of half again. The runs had moved after 1.1 s, but their clients waited for the whole long poll of 3 s
+at the hung owner: a long poll is silent, so it cannot be told from a hang.
 
-**What remains.** If no further run arrives, a server that hangs in the middle of one keeps it for the 3 s of the link's timeout,
-and a client that waits at that server learns of the end after up to 3.5 s. `cluster status` and the
-atlas commands ask every server, and still wait 4 s for a hung one.
+| Option | Verdict |
+|---|---|
+| Polls of 1 s | Three times the exchanges with both sites, for every healthy run |
+| A second poll at another holder | Twice the exchanges, or a new request that a server of 0.4.0 refuses |
+| Heartbeats in a streamed reply | No further request, but the client requires a length, and a proxy may buffer |
+| **After 1 s, a `GetLoad` each second, shared by the client's threads** | Chosen. It touches no site and no disk. A slow ledger refuses it, so the client also leaves a slow owner |
+
+A server that hung in the middle of a run kept it for the link's timeout of 3 s. A site now probes a server that drives one of its runs
+and has been silent for 0.25 s. A submit no longer waits 1 s for the load of a dead holder, which would have been 27% of all submits
+with a tenth of the servers down: it waits as long again as the first reply took.
+
+`benchmarks.slow_server` at full size, on 32 idle vCPUs, one attempt for each of three draws:
+
+| One of the servers | p95, s: seeds 212, 232, 701 | Ratio | Slowest status, s |
+|---|---|---|---|
+| Is healthy | 2.20, 2.58, 2.22 | | 0.13 |
+| Takes 1 s for each flush | 2.45, 2.58, 2.30 | 1.00 to 1.11 | 0.58 |
+| Hangs as the burst starts | 2.47, 2.80, 2.65 | 1.09 to 1.19 | 0.60 |
+| Hangs after 0.8 s | 2.85, 3.35, 3.13 | 1.30 to 1.41 | 0.56 |
+
+The earlier code was not measured again on that machine, so the 4.12 s above is the only comparison.
+
+**What remains.** If the next server of a run is dead too, nothing has probed it, and the run moves on after the 3 s of its link's timeout.
+`cluster status` and the atlas commands ask every server, and still wait 4 s for a hung one.
 
 ## The catch-up was quadratic
 
@@ -91,6 +113,8 @@ runs of the cluster simulator's schedules now quote the epochs.
 
 - *Older runs, after both sites have restarted.* The dead server and both sites confirm a cancellation, and both sites return with
   older snapshots. The two live servers and the sites then hold exactly what they would after plain restarts without it.
-- *A list, after all servers have restarted during a site's absence.* All servers and that site confirm a submit, and the servers
-  return with older snapshots. Only the absent site knows the run. The list therefore still exits with 3. It prints the runs that it
-  has, and now names the sites whose runs can be missing, instead of leading with the advice to retire them.
+- *A site and a second server restart together.* The dead server, that second one and the site confirm a withdrawal, and the latter two
+  return with older snapshots. The site must then send nothing, and cannot tell that from plain restarts. `test_absent_server.py` plays
+  both histories. Restarts one after another work, because each node catches up from the others in between.
+
+A list, after all servers have restarted during a site's absence, has [its own entry](partial-lists.md).

@@ -39,14 +39,15 @@ def find_list_gap(run_lists: Mapping[str, RunList], groups: Iterable[Group]) -> 
     """Return None if `run_lists` are a status quorum in each of `groups`."""
     sites = frozenset[str]().union(*(reply.known_sites for reply in run_lists.values()))
     unknown_sites, absent_servers = set[str](), set[str]()
+    complete_servers = {name for name, reply in run_lists.items() if reply.caught_up_sites >= sites}
     for servers in groups:
         group_lists = {server: run_lists[server] for server in servers if server in run_lists}
         if reason := _describe_missing_replies(group_lists.values(), sites, servers):
             return ListGap(reason)
+        if servers <= complete_servers:
+            continue
         replies, absent = group_lists.values(), servers - run_lists.keys()
         pulled_sites = frozenset() if absent else sites.intersection(*(reply.caught_up_sites for reply in replies))
-        if pulled_sites == sites:
-            continue
         current_sites = frozenset[str]().union(*(reply.current_sites for reply in replies))
         if not current_sites:  # Only a site at level 1 has passed on the names of the sites that a server has lost.
             return ListGap(_describe_unknown_sites(sites - pulled_sites, absent))

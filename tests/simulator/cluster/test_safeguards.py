@@ -43,7 +43,7 @@ def require_safeguard(function, fragment, replacement, server_count=3):
     return register_schedule
 
 
-@require_safeguard(list_gaps.find_list_gap, "frozenset() if absent else", "")
+@require_safeguard(list_gaps.find_list_gap, "servers <= complete_servers", "group_lists.keys() <= complete_servers")
 async def list_without_the_confirming_nodes(scenario):
     with scenario.separate_nodes(OTHER_SERVERS, SITES):
         await asyncio.sleep(STEP_SECONDS)
