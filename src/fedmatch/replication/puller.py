@@ -19,7 +19,7 @@ from fedmatch.transport.events import wait_for_event
 _LOGGER = logging.getLogger(__name__)
 _PULL_INTERVAL_SECONDS = 30.0
 _ACTIVE_INTERVAL_SECONDS = 10.0
-"""Replaces the interval of a link with an unfinished run, if there are more servers than copies."""
+"""Replaces the interval of a watched link, if there are more servers than copies."""
 _ANNOUNCEMENT_SECONDS = 0.01
 _RETRY_SECONDS = 1.0
 
@@ -78,7 +78,7 @@ class RecordPuller:
             await self._wait_until_due(count_servers())
 
     async def _wait_until_due(self, server_count: int) -> None:
-        """A link has an unfinished run if either end watches the other. The end that has missed the run does not."""
+        """It suffices that either end watches the other, because the end that has missed a run does not."""
         fraction, start_time = random.uniform(0.2, 1), time.monotonic()
         max_seconds = fraction * _PULL_INTERVAL_SECONDS * max(server_count / COPY_COUNT, 1)
         seconds = fraction * _ACTIVE_INTERVAL_SECONDS if server_count > COPY_COUNT else max_seconds

@@ -22,6 +22,7 @@ from fedmatch.replication.ledger import LedgerError
 from fedmatch.replication.puller import RecordPuller, get_announcement_seconds
 from fedmatch.replication.server_state import ServerCatchUp
 from fedmatch.replication.verifier import RecordVerifier
+from fedmatch.replication.watches import RunAges
 from fedmatch.replication.withdrawals import SiteRecords, create_site_records, merge_site_records
 from fedmatch.server.ledger import BatchWriter
 from fedmatch.server.members import Members
@@ -89,7 +90,7 @@ class SiteRegistry:
             False, messages.NODE_VERSION, membership_version=members.membership.version
         )
         self._declined_runs: dict[str, tuple[str, ...]] = {}
-        self._active_sites, self._active_sites_time = set[str](), 0.0
+        self._active_sites, self._active_sites_time, self._run_ages = set[str](), 0.0, RunAges()
         self._measured_site_count: int | None = None
         runs.on_addition = self._announce_record
         runs.ledger.on_quarantine = partial(asyncio.get_running_loop().call_soon_threadsafe, self._restart_catch_up)
@@ -163,7 +164,9 @@ class SiteRegistry:
         if not self._members.placement.is_partitioned:
             return True
         if (now := time.monotonic()) > self._active_sites_time + _ACTIVE_SITES_SECONDS:
-            self._active_sites = {name for run in self._runs.active.values() for name in run.record.request.sites}
+            runs = self._runs.active
+            run_ids = *self._run_ages.select_old_runs(runs), *(run_id for run_id in runs if runs[run_id].driver)
+            self._active_sites = {name for run_id in run_ids for name in runs[run_id].record.request.sites}
             self._active_sites_time = now
         return site in self._active_sites
 

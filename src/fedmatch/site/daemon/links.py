@@ -17,6 +17,7 @@ from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.restrictions import Restriction, WithdrawalKey
 from fedmatch.replication.puller import RecordPuller, get_announcement_seconds
+from fedmatch.replication.watches import RunAges
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.restrictions import RestrictionTracker
@@ -75,6 +76,8 @@ class ServerLink:
     probe_time: float = -math.inf
     driven_run_ids: set[str] = field(default_factory=set)
     """The runs that the server has opened and not closed."""
+    assigned_run_ids: set[str] = field(default_factory=set)
+    """The unfinished runs that prefer the server. It may have queued them."""
 
     @property
     def name(self) -> str:
@@ -116,7 +119,9 @@ class ServerLinks:
         self._members = MembershipStore(layout.directory, layout.config)
         self._is_membership_changed, self._has_opened_run = asyncio.Event(), asyncio.Event()
         self._needed_servers: set[str] = set()
-        """Those of the site's unfinished runs and replays. Only their failure has to be noticed quickly."""
+        """Those of the site's unfinished runs and replays. They learn of each change of the other servers at once."""
+        self._watched_servers: set[str] = set()
+        """Those of its old runs and replays. Only their failure, and that of an owner, has to be noticed quickly."""
         self._announced_run_ids: set[str] = set()
         restrictions = RestrictionTracker(layout, self._reload_catalog)
         self.catch_up = CatchUp(layout, host.site, host.ledger.index, self._members, restrictions)
@@ -161,13 +166,28 @@ class ServerLinks:
                 self._notify_server(link, membership)
 
     async def _follow_runs(self) -> None:
+        run_ages, replays = RunAges(), self._host.replays
         while True:
             self._announced_run_ids.clear()
             with suppress(UnavailableError):
                 run_ids = await asyncio.to_thread(self._host.ledger.list_unfinished_run_ids)
-                run_ids.update(self._announced_run_ids, self._host.replays.list_due_runs())
-                self._needed_servers = set[str]().union(*map(self._members.placement.get_holders, run_ids))
+                watched_servers = self._list_holders(*run_ages.select_old_runs(run_ids), *replays.list_due_runs())
+                run_ids |= self._announced_run_ids
+                self._needed_servers = self._list_holders(*run_ids) | watched_servers
+                for link in self.links.values():
+                    link.assigned_run_ids &= run_ids
+                for name in (watched_servers - self._watched_servers) & self.links.keys():
+                    if self._members.placement.is_partitioned:  # Its next periodic pull can be 10 s away.
+                        self._notify_server(self.links[name], messages.RecordsChanged())
+                self._watched_servers = watched_servers
             await asyncio.sleep(_RUN_POLL_SECONDS)
+
+    def _list_holders(self, *run_ids: str) -> set[str]:
+        return set[str]().union(*map(self._members.placement.get_holders, run_ids))
+
+    def _is_watched(self, link: ServerLink) -> bool:
+        is_watched = bool(link.driven_run_ids or link.assigned_run_ids) or link.name in self._watched_servers
+        return is_watched or not self._members.placement.is_partitioned
 
     def _is_needed(self, server: str) -> bool:
         return server in self._needed_servers or not self._members.placement.is_partitioned
@@ -194,6 +214,8 @@ class ServerLinks:
             self._notify_server(link, message)
             if len(holders) > 1 and not has_ended:
                 self._probe_server(link)
+            if message.record and message.record.preferred_server == link.name and not has_ended:
+                link.assigned_run_ids.add(run_id)
             if link.status_due_time is not None:
                 self._on_change()
         if not has_ended:
@@ -218,8 +240,15 @@ class ServerLinks:
                 self._has_opened_run.clear()
                 continue
             for link in links:
-                if link.connection.silence_seconds > interval_seconds:
+                if link.is_probe_pending and time.monotonic() >= link.probe_time + _PROBE_INTERVAL_SECONDS:
+                    self._probe_successors(link)
+                elif link.connection.silence_seconds > interval_seconds:
                     self._probe_server(link)
+
+    def _probe_successors(self, link: ServerLink) -> None:
+        """The servers that would take over the runs of `link` may have failed with it."""
+        for name in sorted(self._list_holders(*link.driven_run_ids) & self.links.keys()):
+            self._probe_server(self.links[name])
 
     def _send_status(self, link: ServerLink, status: messages.SiteStatus) -> None:
         """A server that has no run of this site learns late of changes that concern only other servers."""
@@ -329,7 +358,7 @@ class ServerLinks:
         puller = RecordPuller(connection, host.site, host.ledger, host.verifier, self._store_records)
         link = self.links[connection.peer.name] = ServerLink(connection, puller)
         connection.authorize_call = host.outbox.authorize_control_message
-        connection.is_needed = lambda: self._is_needed(link.name)
+        connection.is_needed = partial(self._is_watched, link)
         pull_task = asyncio.create_task(self._replicate_continuously(link))
         self.catch_up.note_connection(link.name)
         try:
@@ -337,6 +366,7 @@ class ServerLinks:
         finally:
             pull_task.cancel()
             del self.links[link.name]
+            self._probe_successors(link)
             self.catch_up.note_disconnection(link.name)
             self._on_disconnect(connection)
             self._on_change()
