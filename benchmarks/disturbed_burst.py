@@ -4,6 +4,7 @@ Each trial repeats the burst with new seeds: undisturbed, and once for each dist
 
 - frozen-worker: a local worker of the busiest site is stopped when the burst starts.
 - releases: the labels, ten genes and the marker profiles of each run of the previous burst are requested with it.
+- earlier-releases: they are requested 2 s before it, so that the sites already compute them.
 
 Example: python -m benchmarks.disturbed_burst --directory .cache/burst --seed 10
 """
@@ -26,7 +27,8 @@ from fedmatch.client import Client
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.synthetic.truth import get_links
 
-_DISTURBANCES = ("frozen-worker", "releases")
+_DISTURBANCES = ("frozen-worker", "releases", "earlier-releases")
+_LEAD_SECONDS = 2.0
 _GENES = [f"GENE{number:04}" for number in range(100, 110)]
 _STATUS_INTERVAL_SECONDS = 0.1
 
@@ -66,8 +68,9 @@ class DisturbedBursts:
 
     def _start_disturbance(self, disturbance: str) -> Callable[[], dict[str, float]]:
         """Return a function that waits for the end of the disturbance, and returns its figures."""
-        if disturbance == "releases":
+        if disturbance.endswith("releases"):
             future = self._releaser.submit(request_releases, self._cluster.directory, self._previous_run_ids)
+            time.sleep(_LEAD_SECONDS * (disturbance == "earlier-releases"))
             return lambda: {"delivery_seconds": future.result()}
         if disturbance == "frozen-worker":
             ((site, _),) = Counter(site for pair in self._pairs for site in pair).most_common(1)
