@@ -123,8 +123,10 @@ def main() -> int:
         for seed in arguments.seed:
             bursts = DisturbedBursts(cluster, seed, arguments, releaser)
             for trial_index, disturbance in product(range(arguments.trials), figures):
-                for name, value in bursts.measure_burst(trial_index, disturbance).items():
-                    figures[disturbance][name].append(round(value, 2))
+                trial = {key: round(value, 2) for key, value in bursts.measure_burst(trial_index, disturbance).items()}
+                print(disturbance, trial, file=sys.stderr, flush=True)
+                for name, value in trial.items():
+                    figures[disturbance][name].append(value)
             violation_count += bursts.check_and_remove_runs()
     for name in arguments.disturbance:
         pairs = zip(figures[name]["p95_seconds"], figures["undisturbed"]["p95_seconds"], strict=True)

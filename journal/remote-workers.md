@@ -45,3 +45,15 @@ Pings find a dead or frozen worker in 1 s. They do not find one whose thread han
 - *Repeating a call only in an idle worker* never helps at full load, when no worker's queue of results is empty.
 - **A second attempt races the first**, once the first worker's slot has been held for 1 s and three times the last duration. Results are
   deterministic, so either output will do. Only a worker that loses the race is avoided, so a false alarm costs one repeated call.
+
+## Long messages
+
+Silence was first the time since the last whole message, and a heartbeat waits behind a result. One that took over 1 s on the link
+was therefore discarded in every worker, until the run was rejected: 66 MB of 30 million cells do so at 500 Mbit/s. Loopback
+benchmarks could not show it; it came up while computing the link's bound. Now any byte ends the silence, in both directions.
+
+## The fault check
+
+Remote workers have a cluster of their own, because a new kind in an existing one would change every seed's schedule. A frozen relay
+stands for a partition. With seeds 1 and 2 and 32 faults each, 980 runs had no violation. A site that does not disconnect its workers
+after a withdrawal fails the check.
