@@ -39,7 +39,6 @@ def test_command_reports_a_lack_of_memory_without_a_traceback(monkeypatch, capsy
 
     monkeypatch.setattr(main, "app", allocate_memory)
     monkeypatch.setattr(main, "install_signal_handlers", lambda: None)
-    monkeypatch.setattr(main.os, "environ", {})
     with pytest.raises(SystemExit, match="3"):
         main.main()
     assert capsys.readouterr().err.startswith("error: the command ran out of memory; this process may use ")
