@@ -109,6 +109,21 @@ the mean `match_score` by 0.005, so its intercept rose from -3.75 to -3.72.
 | The burst's first two sites | 16 | +1.2 / +1.8 | 0.8 / 1.3 | +4 / +2 | +6 / -1 |
 | One `weak` biology, a million cells | 20 | +15 / +11 | 12 / 8 | +5 / -3 | -10 / -15 |
 
+## In the burst
+
+The target is 0.45 core-s a run for both sites' workers. These bursts had seed 232 and 14 full-size sites on 32 idle Zen 3 vCPUs. They did
+not alternate, and that machine's speed drifts by 15%.
+
+| Commit | Workers' core-s a run |
+|---|---|
+| 81004860 | 0.95 |
+| e1f5aa41: groups of 8, the ranges, and the rounds' first changes | 0.53 to 0.62 |
+| 74efce17: also the directions' kernels | 0.58 |
+
+**What binds.** Of a result's 176 ms under `perf`, the cells' choice has 67, and its products, at the core's peak, 31. Confidence and encoding have
+28, the candidates 17, the verified reads 15 and the meta-cells' scores 8. In a serving worker, the rounds take 80 ms instead of the 57
+of a replay, and half of that is numpy and Python. Nothing else that was found would save over 2% without costing candidates.
+
 ## Rejected
 
 | Option | Result |
