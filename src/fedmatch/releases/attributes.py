@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
 
 _MAX_TAU = 0.5
 _MIN_DONOR_COVERAGE = 0.9
@@ -50,22 +50,38 @@ def _compute_tau(values: Array, donors: Array, cell_counts: Array) -> float:
     return 1 - within_impurity / (total - fsum(value_sizes**2) / total)
 
 
-@compile_kernel
+@compile_inlined
+def _are_disjoint(first: Array, second: Array) -> bool:
+    common_count = 0
+    for donor in range(len(first)):
+        common_count += first[donor] & second[donor]
+    return common_count == 0
+
+
+@compile_borrowing
+def _count_covered_donors(has_donor: Array, is_covered: Array) -> int:
+    """Add the rows of `has_donor` that are disjoint from it to `is_covered`. Return its donors, or 0 if none is."""
+    row_count = 1
+    for row in range(len(has_donor)):
+        if row_count < _MAX_DISJOINT_VALUE_COUNT and _are_disjoint(is_covered, has_donor[row]):
+            row_count += 1
+            for donor in range(len(is_covered)):
+                is_covered[donor] |= has_donor[row, donor]
+    donor_count = 0
+    for donor in range(len(is_covered)):
+        donor_count += is_covered[donor]
+    return donor_count * (row_count > 1)
+
+
 def _has_complementary_rows(has_donor: Array, min_donor_count: float) -> bool:
     """Return whether a few rows of bool[value, donor] are disjoint and together have `min_donor_count` donors.
 
     Each row is completed greedily, with the largest rows first.
     """
     donor_counts = has_donor.sum(axis=1)
-    order = np.argsort(-donor_counts, kind="mergesort")
-    for first in np.flatnonzero(_MAX_DISJOINT_VALUE_COUNT * donor_counts >= min_donor_count):
-        is_covered, row_count = has_donor[first].copy(), 1
-        for row in order:
-            if row_count < _MAX_DISJOINT_VALUE_COUNT and not (is_covered & has_donor[row]).any():
-                is_covered, row_count = is_covered | has_donor[row], row_count + 1
-        if row_count > 1 and is_covered.sum() >= min_donor_count:
-            return True
-    return False
+    rows = has_donor[np.argsort(-donor_counts, kind="stable")]
+    first_rows = has_donor[_MAX_DISJOINT_VALUE_COUNT * donor_counts >= min_donor_count]
+    return any(_count_covered_donors(rows, row) >= min_donor_count for row in first_rows)
 
 
 def identifies_donors(table: ContingencyTable, missing_code: int) -> bool:
