@@ -7,7 +7,7 @@ After the load, every record is read again. It must have succeeded, with valid c
 client was told. The slowest runs, which a fault has interrupted, are then repeated, and must give the same versions.
 
 To use several machines, give each another --seed and the same --start-at, and pass their --output files to
-`benchmarks.intervals`. A core serves about 1,500 runs a minute.
+`benchmarks.intervals`. Allow a core and a process for every 500 runs a minute.
 
 Example: python -m benchmarks.sustained --cluster consortium/researcher --runs-per-minute 4000 --processes 8
 """

@@ -58,7 +58,7 @@ class Balancer:
         preferred_server = min(
             (server for server in drivers if is_current and all(status.servers.get(server) for status in statuses)),
             key=lambda server: (
-                server in statuses[0].slow_servers,
+                any(server in status.slow_servers for status in statuses),
                 bool(reported_loads) and server not in reported_loads,
                 max(counts[server] + (len(drivers) - 1) * unseen[server], reported_loads.get(server, 0)),
                 server != self._server,

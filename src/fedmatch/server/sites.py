@@ -188,7 +188,7 @@ class SiteRegistry:
         if protein is None or rna is None:
             return None
         declined = [name for name, run_ids in protein.declined_runs.items() if record.run_id in run_ids]
-        declined += protein.slow_servers
+        declined += protein.slow_servers + rna.slow_servers
         drivers = self._members.placement.get_holders(record.run_id)
         return select_owner(record.run_id, drivers, protein.servers, rna.servers, declined, record.preferred_server)
 

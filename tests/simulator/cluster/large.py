@@ -1,4 +1,4 @@
-"""A simultaneous start of a large consortium, a steady load, and a silent power loss. Each node has one core.
+"""A simultaneous start of a large consortium, a steady load, a silent power loss and a restart.
 
 The method is a stand-in, so the CPU times are those of the protocol, the ledgers and the catch-up, plus a constant for
 each handshake and message. Example: python -m tests.simulator.cluster.large --sites 400 --servers 100 --shards 400
@@ -34,6 +34,8 @@ _ACCEPT_POLL_SECONDS = 0.05
 _RUN_SEED = 2
 _RUN_TIMEOUT_SECONDS = 20
 _INTERVAL_SECONDS = 5
+_LOAD_PHASES = "warm-up", "before", "at-loss", "after-1", "after-2", "restart-1", "restart-2"
+"""The power is lost at the end of `at-loss`, and returns at the end of `after-2`."""
 
 
 def charge_transport():
@@ -149,6 +151,13 @@ def cut_power(consortium, fraction):
     consortium.block_routes([])
     for name in lost_names:
         consortium.kill_node(name)
+    return lost_names
+
+
+def restore_power(consortium, lost_names):
+    for name in sorted(lost_names):
+        consortium.start_node(name)
+    lost_names.clear()
 
 
 async def measure_consortium(arguments, registries, consortium):
@@ -158,11 +167,13 @@ async def measure_consortium(arguments, registries, consortium):
     for phase in ("settling", "idle"):
         await asyncio.sleep(2 * _INTERVAL_SECONDS)
         phases.append(meter.end_phase(phase))
-    for phase in ("warm-up", "before", "at-loss", "after-1", "after-2") if arguments.runs_per_minute else ():
+    for phase in _LOAD_PHASES if arguments.runs_per_minute else ():
         intervals[phase] = await submit_runs(consortium, arguments, phase)
         phases.append(meter.end_phase(phase))
         if phase == "at-loss":
-            cut_power(consortium, arguments.lost_fraction)
+            lost_names = cut_power(consortium, arguments.lost_fraction)
+        elif phase == "after-2":
+            restore_power(consortium, lost_names)
     runs = {phase: summarize_runs(await asyncio.gather(*tasks)) for phase, tasks in intervals.items()}
     return {"ready_seconds": phases[0]["seconds"], "runs_by_arrival": runs}
 

@@ -2,12 +2,14 @@
 
 import asyncio
 import time
+from unittest.mock import patch
 
 import pytest
 
-from fedmatch.protocol import api
+from fedmatch.protocol import api, messages
 from fedmatch.protocol.placement import Placement
 from fedmatch.replication.ledger import Ledger
+from fedmatch.server.shards import ShardPool
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.loop import CURRENT_PROCESS
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
@@ -151,3 +153,18 @@ def test_client_waits_for_an_overdue_server_that_it_needs(slow_servers):
         assert all(scenario.consortium.read_record(server, plan.run_id) for server in SERVERS)
 
     simulate_scenario(submit_without_a_site)
+
+
+@pytest.mark.parametrize("site", SITES[:2])
+def test_run_leaves_an_owner_that_is_silent_to_either_site_before_the_link_times_out(site):
+    async def cut_link(scenario):
+        use_short_delays(scenario)
+        with patch.object(ShardPool, "solve_round", lambda *_: asyncio.Event().wait()):
+            run_id = await scenario.submit_runs()
+            owner, sent = (await scenario.call_client("get_status", run_id)).server, set()
+            scenario.consortium.network.on_message = lambda sender, message: sent.add((sender, type(message)))
+            with scenario.separate_nodes([owner], [site]):
+                await asyncio.sleep(2)
+                assert any((server, messages.Open) in sent for server in SERVERS if server != owner)
+
+    simulate_scenario(cut_link)

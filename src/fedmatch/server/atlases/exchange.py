@@ -154,6 +154,8 @@ class PartExchanger:
         history.add_pull(site, pulled_servers := listing.pulled_servers | {self._server})
         if not has_invalid_part:
             self._errors.pop(site, None)
+        if pulled_servers >= members.placement.live_servers:  # Saves a comparison of all servers in every poll.
+            return _Exchange(state, digests, pulled_servers, math.inf)
         now = time.monotonic()  # The intervals double, so that the catch-up stays about linear in the links.
         return _Exchange(state, digests, pulled_servers, now + min(now - link.start_time, _MAX_RETRY_SECONDS))
 
