@@ -39,10 +39,10 @@ def set_chunk_bytes(chunk_bytes):
 
 def set_buffer_limits(kernel_bytes, tls_bytes):
     def limit_unsent_bytes(transport):
-        transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, endpoints._TCP_NOTSENT_LOWAT, kernel_bytes)
+        transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, 25, kernel_bytes)
         transport.set_write_buffer_limits(tls_bytes)
 
-    endpoints._limit_unsent_bytes = limit_unsent_bytes
+    endpoints.limit_unsent_bytes = limit_unsent_bytes
 
 
 VARIANTS = {
@@ -53,7 +53,7 @@ VARIANTS = {
     "chunk-64k": lambda: set_chunk_bytes(64 << 10),
     "chunk-1m": lambda: set_chunk_bytes(1 << 20),
     "unchunked": lambda: set_chunk_bytes(64 << 20),
-    "no-lowat": lambda: setattr(endpoints, "_limit_unsent_bytes", lambda transport: None),
+    "no-lowat": lambda: setattr(endpoints, "limit_unsent_bytes", lambda transport: None),
 }
 
 

@@ -23,8 +23,8 @@ async def test_largest_valid_message_is_accepted(tmp_path):
     consortium, listeners, start_listener = Consortium(tmp_path), [], service.start_listener
     write_node_config(consortium.server, NodeConfig(listen_host="127.0.0.1"))
 
-    async def start_on_free_port(directory, application, host, _port):
-        listeners.append(await start_listener(directory, application, host, 0))
+    async def start_on_free_port(directory, application, host, _port, **options):
+        listeners.append(await start_listener(directory, application, host, 0, **options))
         return listeners[0]
 
     merge_withdrawals = AsyncMock(return_value=messages.Withdrawals())

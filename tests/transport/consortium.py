@@ -60,8 +60,8 @@ async def echo_message(connection, message):
 class Consortium:
     """One CA with a server, a site and a researcher. The server accepts sites at /link and researchers at /post."""
 
-    def __init__(self, directory):
-        self.directory = directory
+    def __init__(self, directory, uses_tls_process=False):
+        self.directory, self.uses_tls_process = directory, uses_tls_process
         self.authority = directory / "authority"
         create_authority(self.authority)
         self.server = self.add_node(*SERVER)
@@ -95,7 +95,9 @@ class Consortium:
 
         application = web.Application()
         application.add_routes([web.get("/link", serve_link), web.post("/post", serve_post)])
-        listener = await start_listener(directory or self.server, application, "127.0.0.1", self.port)
+        listener = await start_listener(
+            directory or self.server, application, "127.0.0.1", self.port, uses_tls_process=self.uses_tls_process
+        )
         self.port = listener.port
         try:
             yield listener

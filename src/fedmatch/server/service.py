@@ -23,12 +23,15 @@ from fedmatch.server.members import Members
 from fedmatch.server.responses import create_response
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.transfers import MembershipApi
+from fedmatch.system import count_cores
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.connection import LinkOptions
 from fedmatch.transport.endpoints import accept, get_request_identity, read_body, start_listener
 from fedmatch.transport.membership import MembershipStore
 
 _LOGGER = logging.getLogger(__name__)
+_MIN_TLS_PROCESS_CORE_COUNT = 4
+"""The process takes a third of the work off the event loop, but adds a quarter to the total."""
 _PLACED_PATHS = api.API_PATH, messages.WITHDRAWALS_PATH, ATLAS_PATH
 _SITE_LINK = LinkOptions(messages.SiteToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 _SHARD_LINK = LinkOptions(messages.ShardToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
@@ -104,7 +107,10 @@ async def serve_server(directory: Path) -> None:
     application.router.add_post(
         api.MEMBERSHIP_PATH, MembershipApi(directory, store, scheduler, verifier).handle_request
     )
-    listener = await start_listener(directory, application, config.listen_host, config.listen_port)
+    uses_tls_process = (config.thread_count or count_cores()) >= _MIN_TLS_PROCESS_CORE_COUNT
+    listener = await start_listener(
+        directory, application, config.listen_host, config.listen_port, uses_tls_process=uses_tls_process
+    )
     _LOGGER.info("listening", extra={"port": listener.port})
     try:
         await asyncio.gather(scheduler.schedule_continuously(), atlas_api.replicate_continuously())

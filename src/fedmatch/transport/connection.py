@@ -13,7 +13,7 @@ from aiohttp import ClientWebSocketResponse, WebSocketError, WSMsgType, web
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.credentials import Credentials
-from fedmatch.pki.tls import get_peer_certificate
+from fedmatch.pki.tls import PeerCertificate
 from fedmatch.transport.framing import (
     CHUNK_BYTES,
     MAX_RANK,
@@ -81,10 +81,11 @@ class Connection:
         self,
         websocket: web.WebSocketResponse | ClientWebSocketResponse,
         transport: asyncio.Transport,
+        peer_certificate: PeerCertificate,
         credentials: Credentials,
         options: LinkOptions,
     ) -> None:
-        self._peer_certificate = get_peer_certificate(transport.get_extra_info("ssl_object"))
+        self._peer_certificate = peer_certificate
         self.peer, self.peer_serial_number = self._peer_certificate.identity, self._peer_certificate.serial_number
         self.close_reason: str | None = None
         self.is_needed: Callable[[], bool] = lambda: True

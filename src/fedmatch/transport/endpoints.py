@@ -4,10 +4,10 @@ import asyncio
 import logging
 import random
 import socket
-import ssl
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -26,13 +26,11 @@ from fedmatch.transport.framing import MAX_FRAME_BYTES, SUBPROTOCOL
 from fedmatch.transport.https import DNS_TIMEOUT_SECONDS, create_dial_error
 from fedmatch.transport.proxy import select_proxy
 from fedmatch.transport.resolver import HostResolver, resolve_host
+from fedmatch.transport.sockets import LISTEN_BACKLOG, create_listener_context, limit_unsent_bytes
+from fedmatch.transport.tls_supervisor import TlsSupervisor
 
 logger = logging.getLogger(__name__)
 
-_TCP_NOTSENT_LOWAT = 25
-"""From linux/tcp.h. A Python that was built with older headers, such as conda-forge's, lacks the socket constant."""
-_MAX_UNSENT_BYTES = 64 << 10
-_LISTEN_BACKLOG = 2048
 _SHUTDOWN_TIMEOUT_SECONDS = 0.1
 _IDLE_SECONDS = 60.0
 """An HTTP connection without a request is closed after this time. A client stops reusing it after 20 s."""
@@ -52,7 +50,8 @@ _HANDSHAKE_HEADERS = {"Fedmatch-Revocations": "1"}
 """A node of release 0.4.0 sends its revocation lists only to a peer with this header."""
 _CREDENTIALS_KEY = web.AppKey("credentials", Credentials)
 _CONNECTIONS_KEY = web.AppKey("connections", weakref.WeakSet[Connection])
-_peer_certificates = weakref.WeakKeyDictionary[ssl.SSLObject, PeerCertificate]()
+_peer_certificates = weakref.WeakKeyDictionary[object, PeerCertificate]()
+"""By the `ssl.SSLObject` of a connection, or by its transport if another process has that."""
 
 
 class AcceptedConnection(Connection):
@@ -64,29 +63,25 @@ class AcceptedConnection(Connection):
 class Listener:
     """A listening socket and its connections."""
 
-    def __init__(self, runner: web.AppRunner) -> None:
-        self._runner = runner
-        self.port: int = runner.addresses[0][1]
+    def __init__(self, runner: web.AppRunner, tls_supervisor: TlsSupervisor | None) -> None:
+        self._runner, self.tls_supervisor = runner, tls_supervisor
+        self.port: int = tls_supervisor.port if tls_supervisor else runner.addresses[0][1]
 
     async def close(self) -> None:
         """Stop listening and close every connection without waiting for its peer."""
+        if self.tls_supervisor:
+            self.tls_supervisor.close()
         for connection in list(self._runner.app[_CONNECTIONS_KEY]):
             connection.close()
         await self._runner.cleanup()
 
 
-async def start_listener(directory: Path, application: web.Application, host: str, port: int) -> Listener:
+async def start_listener(
+    directory: Path, application: web.Application, host: str, port: int, *, uses_tls_process: bool = False
+) -> Listener:
     """Serve `application` over mutual TLS as the node in `directory`; port 0 selects a free port."""
     credentials = application[_CREDENTIALS_KEY] = load_credentials(directory)
     application[_CONNECTIONS_KEY] = weakref.WeakSet()
-
-    def select_context(ssl_object: ssl.SSLObject | ssl.SSLSocket, _name: str | None, _context: ssl.SSLContext) -> None:
-        credentials.refresh_files()
-        ssl_object.context = credentials.server_context
-
-    # OpenSSL calls this at the start of every handshake, with or without a server name.
-    context = credentials.server_context
-    context.sni_callback = select_context
     logger.addFilter(_redact_malformed_request)
     runner = web.AppRunner(
         application,
@@ -96,12 +91,23 @@ async def start_listener(directory: Path, application: web.Application, host: st
         shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS,
     )
     await runner.setup()
+    supervisor = TlsSupervisor(directory, host, port, partial(_serve_socket, runner)) if uses_tls_process else None
     try:
-        await web.TCPSite(runner, host, port, ssl_context=context, backlog=_LISTEN_BACKLOG).start()
+        if supervisor:
+            await supervisor.start()
+        else:
+            context = create_listener_context(credentials)
+            await web.TCPSite(runner, host, port, ssl_context=context, backlog=LISTEN_BACKLOG).start()
     except OSError as error:
         await runner.cleanup()
         raise UnavailableError(f"cannot listen on {host}:{port}: {error.strerror}") from error
-    return Listener(runner)
+    return Listener(runner, supervisor)
+
+
+async def _serve_socket(runner: web.AppRunner, plain_socket: socket.socket, certificate: PeerCertificate) -> None:
+    assert runner.server is not None
+    transport, _ = await asyncio.get_running_loop().connect_accepted_socket(runner.server, plain_socket)
+    _peer_certificates[transport] = certificate  # The transport reads only in a later iteration of the event loop.
 
 
 def _redact_malformed_request(record: logging.LogRecord) -> bool:
@@ -111,13 +117,19 @@ def _redact_malformed_request(record: logging.LogRecord) -> bool:
     return True
 
 
+def _get_request_certificate(request: web.Request) -> PeerCertificate:
+    if (transport := request.transport) is None:
+        raise web.HTTPForbidden(text="the connection has closed")
+    if (ssl_object := transport.get_extra_info("ssl_object")) is None:
+        return _peer_certificates[transport]
+    if ssl_object not in _peer_certificates:
+        _peer_certificates[ssl_object] = get_peer_certificate(ssl_object)
+    return _peer_certificates[ssl_object]
+
+
 def get_request_identity(request: web.Request, *roles: Role) -> Identity:
     """Return the sender of `request`; raise HTTP 403 if it is revoked, expired or not in `roles` (default: any)."""
-    ssl_object = request.get_extra_info("ssl_object")
-    if ssl_object is None:
-        raise web.HTTPForbidden(text="the connection has closed")
-    if (certificate := _peer_certificates.get(ssl_object)) is None:
-        certificate = _peer_certificates[ssl_object] = get_peer_certificate(ssl_object)
+    certificate = _get_request_certificate(request)
     credentials = request.config_dict[_CREDENTIALS_KEY]
     credentials.refresh_files()
     rejection = credentials.find_rejection(certificate)
@@ -152,23 +164,19 @@ async def accept(request: web.Request, options: LinkOptions, *roles: Role) -> Ac
     transport = request.transport
     if transport is None or transport.is_closing():
         raise web.HTTPBadRequest(text="the connection has closed")
-    _limit_unsent_bytes(transport)
-    connection = AcceptedConnection(response, transport, request.config_dict[_CREDENTIALS_KEY], options)
+    limit_unsent_bytes(transport)
+    certificate, credentials = _get_request_certificate(request), request.config_dict[_CREDENTIALS_KEY]
+    connection = AcceptedConnection(response, transport, certificate, credentials, options)
     connection.response = response
     request.config_dict[_CONNECTIONS_KEY].add(connection)
     return connection
-
-
-def _limit_unsent_bytes(transport: asyncio.Transport) -> None:
-    """Keep the backlog in the frame queue, where small messages can overtake it, rather than in TLS or the kernel."""
-    transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
-    transport.set_write_buffer_limits(_MAX_UNSENT_BYTES)
 
 
 class _VerifyingConnector(aiohttp.TCPConnector):
     """Verifies the peer's identity between the TLS handshake and the HTTP request, and retains the transport."""
 
     transport: asyncio.Transport
+    certificate: PeerCertificate
 
     def __init__(self, credentials: Credentials, expected: Identity, resolver: HostResolver) -> None:
         super().__init__(ssl=credentials.client_context, resolver=resolver)
@@ -180,8 +188,9 @@ class _VerifyingConnector(aiohttp.TCPConnector):
             if connection.transport is None or connection.transport.is_closing():
                 raise ConnectionResetError("Connection reset by peer")
             self.transport = connection.transport
-            verify_peer(self.transport.get_extra_info("ssl_object"), self._expected, self._credentials.find_rejection)
-            _limit_unsent_bytes(self.transport)
+            ssl_object = self.transport.get_extra_info("ssl_object")
+            self.certificate = verify_peer(ssl_object, self._expected, self._credentials.find_rejection)
+            limit_unsent_bytes(self.transport)
         except Exception:
             connection.close()
             raise
@@ -222,7 +231,7 @@ async def dial(
                 raise UnavailableError(f"{expected} does not support the WebSocket subprotocol {SUBPROTOCOL}")
             if connector.transport.is_closing():
                 raise create_dial_error(expected, url, ConnectionResetError("Connection reset by peer"))
-            connection = Connection(websocket, connector.transport, credentials, options)
+            connection = Connection(websocket, connector.transport, connector.certificate, credentials, options)
             with closing(connection):
                 yield connection
         finally:

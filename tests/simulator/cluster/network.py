@@ -166,7 +166,7 @@ class Network:
             self.site_epochs[sender] = message.epoch
         self.on_message(sender, message)
 
-    async def start_listener(self, directory, application, host, port):
+    async def start_listener(self, directory, application, host, port, **_):
         self._listeners[CURRENT_PROCESS.get().name] = CURRENT_PROCESS.get(), application
         return SimpleNamespace(port=port, close=partial(asyncio.sleep, 0))
 
