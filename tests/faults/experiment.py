@@ -5,6 +5,9 @@ import time
 from contextlib import ExitStack
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from fedmatch.transport.config import load_node_config, write_node_config
 from tests.faults.cluster import RecordedCluster, list_site_names, start_module
 from tests.faults.collector import collect_audit_log, collect_inventory
 from tests.faults.defects import DEFECTS_FILE_NAME
@@ -85,6 +88,8 @@ def run_experiment(experiment, directory):
             (node.directory / DEFECTS_FILE_NAME).write_text(" ".join(experiment.defects))
         for name in SITES_WITH_WORKERS if WORKER_FAULTS.keys() & dict(experiment.faults) else ():
             set_worker_count(cluster.nodes[name], 2)
+        for server in cluster.list_nodes("server")[::2]:  # These have a process for TLS.
+            write_node_config(server.directory, replace(load_node_config(server.directory), thread_count=4))
         if not set(VOLUME_KINDS).isdisjoint(experiment.faults):
             cluster.mount_volumes()
         cluster.prepare_synthetic_sites(experiment.cell_count)
