@@ -32,7 +32,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Results | [The quality of genes](gene-quality.md), [label scores](label-scores.md), [profiles and the kinds of release](release-profiles.md), [level factors](release-levels.md) |
 | Replication | [What a status may report](status-quorum.md), [the ledger's total](ledger-total.md) |
 | Atlas | [Design](atlas-design.md), [consensus](atlas-consensus.md), [embedding](atlas-embedding.md), [quorums](atlas-quorums.md) |
-| Speed | [Where the time goes](where-the-time-goes.md), [a site's log](site-log.md), [round trips and the server](speed-messages.md), [fewer products for each cell](speed-candidates.md) |
+| Speed | [Where the time goes](where-the-time-goes.md), [the server's event loop](burst-server.md), [a site's log](site-log.md), [round trips and the server](speed-messages.md), [fewer products for each cell](speed-candidates.md) |
 | Many machines | [Remote workers](remote-workers.md), [releases beside runs](release-priority.md), [slow servers and many links](slow-servers.md), [40,000 links](many-links.md), [a list while a hospital is offline](partial-lists.md), [what a server keeps](server-disk.md) |
 | Large sites | [Commands on 30 million cells](large-results.md), [a site's disk](retention.md) |
 | Tests | [Races, and faults outside the model](test-races.md) |
