@@ -38,4 +38,9 @@ is rounded because a partner can divide a profile by a link. The shipped rule gi
 I first took the best row for a leak of the same kind. Only an error of 22% in every cluster's mean brings it below the limit, which would spoil the
 fold changes. But the score picks the best of about 130 estimates for each of 10 profiles and 3 versions, with the answer in hand, in genes that differ
 between types only by their mix of donors. Donors of another cohort score 0.37. The winning estimate scores 0.31, and at most 0.55, in the
-170 genes that did not select it. The rows are therefore unchanged, and `docs/privacy.md` gives both figures.
+170 genes that did not select it. I left the rows unchanged, which was wrong: 0.3 of that is real, and [equal weights](donor-weights.md) halve it.
+
+## Smaller factors
+
+With equal weights, the factors follow the largest donor's weight instead of its share, rounded up in steps of `sqrt(2)` instead of 2. The difference of two versions then
+gives 0.30 and at most 0.48, as before; with the old factors it would give 0.24 and 0.41. That buys 0.01 in [contrasts between types](release-profiles.md#contrasts-between-types).

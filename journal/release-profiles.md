@@ -60,3 +60,47 @@ The target was 30 core-s for 5,000 genes, and is missed. These are CPU times for
 
 Of the 96 s, the pools take 31, the totals 14, the caps and means 9, the noise 11, the file 11 and decoding 4. A gene's totals have 4.5 MB, and nearly every entry touches a new cache
 line of them, which probably explains why sorting gains nothing. The 300 million pairs of a gene and a meta-cell would each have to take under 70 ns, and now take 230.
+
+## A second attempt at 30 core-s
+
+Three million cells have 1.2 billion non-zero counts, of which the sample has 480 million. One pass over those takes about 6 s: 2.4 to read and decompress the store, and the rest to unpack and
+normalise. That would be the roofline of floors for whole populations. Pool means add 300 million pairs of a gene and a meta-cell. Their union-find is sequential and depends on the gene, and
+takes 1.1 ms for a gene even without data or floors, and 2.5 ms with them. With the transposition, I estimate 35 s as the limit for the same bytes.
+
+On an idle machine, the old code took 31 s for a third of the genes, or about 70 s for all. The following are milliseconds for a gene on a loaded one. Each step keeps the bytes of 505 profiles.
+
+| Step | Effect |
+|---|---|
+| One cache line for a meta-cell's totals instead of four arrays; the sums move to the second pass | Totals 3.4 to 1.8 |
+| Looking up the cells before the records are cleared, because the lookup evicted them | 1.8 to 1.0 |
+| The lower index as the root, which one pass flattens; edges filtered without a branch; reverse edges dropped once | Pools 3.9 to 2.6 |
+| Caps, means and noise for each pool instead of each meta-cell; the strata of the noise ordered by length | The rest about 5 to 2.5 |
+| Unpacking only the sampled cells | 5.3 s to 1.7 s in all |
+| Records only for the meta-cells with a count | No gain: the union-find's branches bind, not its memory |
+| Interleaving the independent edges of the first rank | No gain: 2.6 to 2.7 |
+| Touching 256 records ahead; huge pages | No gain |
+
+The request now takes 68 core-s on the loaded machine, where the old code's 28 s for a tenth of the genes extrapolate to about 110. The pools take 19, the totals 13, the noise 6, the temporary file 13 and decoding 7.
+Entries of four bytes in that file might save 6.
+
+Two designs would reach the target, and I built neither:
+
+- **Floors for whole populations,** with the pool means scaled to agree with them. A link has unscaled means, so preparing again with one more `extra_genes` would give the suppressed cells' signal as a difference.
+- **Pools of groups of eight meta-cells** for all genes outside the built-in links, also as links and by name. I estimate 21 s. It discloses less, but lowers the resolution of custom links, of genes by name and of maps of meta-cells.
+
+## Contrasts between types
+
+The target is a median correlation of 0.95 between the imputed and the measured differences of two types. Variants were compared on seeds 0 and 1, and these entries are from seeds 3 to 5.
+
+| | Genes, `teaseq` | Genes, `mimitou` | Proteins, `teaseq` | Proteins, `mimitou` |
+|---|---|---|---|---|
+| Before, on seeds 0 and 1 | 0.944 | 0.892 | 0.967 | 0.949 |
+| **[Smaller level factors](release-levels.md#smaller-factors)** | 0.954 | 0.901 | 0.980 | 0.957 |
+| No level factors | 0.965 | 0.911 | 0.988 | 0.968 |
+| Exact means, without floors, caps or noise | 0.973 | 0.916 | 0.989 | 0.968 |
+| The sender's exact means by the receiver's true labels | 0.976 | 0.961 | 0.995 | 0.994 |
+| A sharpness of 10 | 0.955 | 0.905 | 0.979 | 0.960 |
+| Three corrections instead of one | 0.953 | 0.905 | 0.971 | 0.956 |
+
+In `mimitou`, privacy costs 0.015 and the matching 0.045, so no expansion reaches the target. The last two rows lose 0.002 to 0.004 in the genes' overall correlation. On the first seeds, projecting the profiles on 8
+components lost up to 0.05, and neither a deconvolution with the receiver's cells nor shrinking by `predictability` gained.

@@ -34,7 +34,7 @@ def list_deviations(cells):
 
 def score_best_row(version, deviations):
     """Return the best correlation over the 90 genes of the tests, and that of the same estimate in the other 170."""
-    table, count = version.tables["profiles"][COMMON_GENES].to_numpy(), len(GENES)
+    table, count = version.tables["profiles"].reindex(columns=COMMON_GENES, fill_value=0).to_numpy(), len(GENES)
     centered = table - table.mean(axis=0)
     axes = np.linalg.svd(centered[:, :count], full_matrices=False)[0][:, :AXIS_COUNT].T @ centered
     estimates = np.vstack([table, centered, axes])
