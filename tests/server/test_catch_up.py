@@ -155,9 +155,12 @@ def test_submit_with_one_site_needs_all_servers(cluster):
 
 @pytest.mark.parametrize("absent_sites", [("rna",), ("protein",)])
 def test_cancel_reply_has_the_committed_rounds(cluster, absent_sites):
-    with cluster.nodes["rna"].hold_messages("request", "Accept", 2) as list_held_runs:
+    with (  # Both hold it, so that no killed site has acknowledged the round.
+        cluster.nodes["protein"].hold_messages("request", "Accept", 2) as list_protein_runs,
+        cluster.nodes["rna"].hold_messages("request", "Accept", 2) as list_rna_runs,
+    ):
         run_ids = [cluster.client.submit_run(*SIDES).run_id for _ in SERVERS]
-        wait_until(lambda: set(list_held_runs()) >= set(run_ids))
+        wait_until(lambda: set(list_protein_runs()) & set(list_rna_runs()) >= set(run_ids))
         kill_nodes(cluster, *absent_sites)
     wait_for_sites(cluster, SERVERS, set(SIDES) - set(absent_sites))
     assert [cluster.client.cancel_run(run_id).rounds for run_id in run_ids] == [2, 2, 2]
