@@ -104,7 +104,7 @@ Three more costs were found afterwards:
 
 | Cost | Change |
 |---|---|
-| Every site compiled the label vote during its first atlas, beside the runs. With two small sites, the atlas took 21 s instead of 4.9 | `make kernels` lists the kernels of an atlas |
+| Every site compiled the label vote during its first atlas, beside the runs. With two small sites, the atlas took 21 s instead of 4.9 | `make kernels` lists the kernels of an atlas. From an empty cache and after `make setup`, an atlas of two sites of a million cells then compiled none, and took 4.0 s on three shared cores |
 | Every server holds every run, and its one loop took 0.065 core-s for each: 160 of the 190 s. All five holders announced each delivery of labels, which cost nine pulls, and a site's page repeats its recent records | The receiver sends the record once. With 20 sites, the three servers take 0.146 core-s a run instead of 0.193 |
 | A status computed the whole status of each unfinished run, for 6% of a server's time | Only the cause of a pause; now 2%. It is included in the figure above |
 
