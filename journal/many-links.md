@@ -41,8 +41,13 @@ fixed delay weighs more than it will with real ones.
 | Sites, servers | Ready, s | p95, s: before | Arrivals in the 5 s before the loss | In the next 5 s | Runs that did not end, or changed |
 |---|---|---|---|---|---|
 | 400, 100 | 14 | 2.65 | 3.76 | 2.86 | 0 of 3,335 |
+| Another seed, with the catch-up of atlases | 13 | 2.70 | 3.55 | 2.88 | **1** of 3,335 |
+| 200, 50, at half the rate, with all changes of this entry | 7 | 2.70 | 3.51 | 2.79 | 0 of 2,331 |
 
-No node's callbacks waited for over 0.9 s, and the start cost a server 4.2 core-s and a site 1.3.
+No node's callbacks waited for over 0.9 s, and the start cost a server up to 4.5 core-s and a site 1.4. The lost nodes of the first two rows never
+returned. The one run's client was still waiting for timeouts after 20 s, so all three of its servers were probably down, which was to be expected
+in a fifth of these trials. The output does not prove it. Nodes that return after 10 s raise the p95 to 3.6 s for the next 10 s, because the simulator sends
+no resets on their old idle links. After 40 s they do not: 2.7 and 2.8 s, with 300 sites and 10 servers.
 
 A failed owner costs its runs about 1.4 s and a round, after [the probes](slow-servers.md). Before the probes of a driver, that was the link's 3 s.
 

@@ -173,6 +173,7 @@ async def measure_consortium(arguments, registries, consortium):
         if phase == "at-loss":
             lost_names = cut_power(consortium, arguments.lost_fraction)
         elif phase == "after-2":
+            await asyncio.sleep(arguments.pause)
             restore_power(consortium, lost_names)
     runs = {phase: summarize_runs(await asyncio.gather(*tasks)) for phase, tasks in intervals.items()}
     return {"ready_seconds": phases[0]["seconds"], "runs_by_arrival": runs}
@@ -204,6 +205,7 @@ def parse_arguments(texts=None):
     parser.add_argument("--runs-per-minute", type=int, default=800)
     parser.add_argument("--exponent", type=float, default=0.5, help="of the sites' Zipf popularity")
     parser.add_argument("--lost-fraction", type=float, default=0.1, help="of the servers and of the shards")
+    parser.add_argument("--pause", type=float, default=0, help="seconds without load that prolong the outage")
     parser.add_argument("--seed", type=int, default=0)
     return parser.parse_args(texts)
 
