@@ -42,3 +42,12 @@ Two findings matter on a one-core site, which this benchmark does not show:
 - To find one record, each job read the site's whole log: a third of the samples of a marker profile's worker during a burst.
 
 A job that nobody has polled for 30 s loses its turn, so the longer queue does not keep a site busy for a client that has gone.
+
+## At full size
+
+With 14 sites, one server and an idle 32-core machine, the one trial gave a p95 of 3.69 s against 2.42: 1.52 times, where the target is 1.5. The next
+undisturbed burst took 2.79 s. The slowest status took 0.8 s.
+
+What remains comes before the gate: each release opens a connection and asks for its run's status. On the six cores, 120 of these took 1.0 core-s at
+the server, two thirds of it in TLS handshakes, and one server's loop already bounds the burst. Limiting a client's handshakes was not built, because it would
+slow the burst's own submits over a long link. A backlog that arrives 2 s before the burst has paid this: on the six cores its ratio was 1.08, against 1.25.

@@ -57,3 +57,34 @@ benchmarks could not show it; it came up while computing the link's bound. Now a
 Remote workers have a cluster of their own, because a new kind in an existing one would change every seed's schedule. A frozen relay
 stands for a partition. With seeds 1 and 2 and 32 faults each, 980 runs had no violation. A site that does not disconnect its workers
 after a withdrawal fails the check.
+
+## Rate and roofline
+
+`make bench-site` on an idle 32-core machine: one core for a site of 3 million cells, and one for each worker. Each figure is one measurement.
+
+| Commit | Runs a minute: no worker; four | Ratio | Core-s a run: no worker; the site process with four |
+|---|---|---|---|
+| 81004860 | 114; 492 | 4.3 | 0.52; 0.097 |
+| 4a046045, whose computation takes half the time | 251; 784 | 3.1 | 0.24; 0.066 |
+
+With `s` core-seconds a run in the site process and `w` in the workers, `n` workers allow `min(60 / s, 60 n / w)` runs a minute.
+
+| Bound at 4a046045 | Runs a minute |
+|---|---|
+| The site's core, `s` = 0.066 | 910; measured: 86% of it |
+| Four workers, `w` = 0.243 | 990. Two allow 470 at their 0.256, and reached 454 |
+| 1 Gbit/s from the workers, 6.0 MB a run | 1,250 |
+| A 100 Mbit/s uplink, 1.4 MB a run | 530 |
+| A disk of 200 MB/s for each copy, 6 MB a run with the log | 2,000 |
+
+The site process was expected to keep 15% of the work. Of a run's CPU time without workers it kept 19%, and 28% now
+that the computation is faster. A faster method therefore lowers the ratio while it raises the rate.
+
+The guess that the result dominates that process was wrong. In a profile, the interpreter had 41% of its CPU time, the kernel 29%, copies 7%,
+TLS and SHA-256 7%, and CRC-32 4%. A run has 14 group commits and 12 calls to a worker, and the channel was about a quarter of the main thread.
+
+| Option | Gain a run | Choice |
+|---|---|---|
+| `BufferedProtocol` instead of `StreamReader`, which saves three copies | 3 to 5 ms with TLS and 3 without, in a test of one run's messages | Taken |
+| Not sending the final state back to the worker that has just returned it | 0.6 MB, an estimated 1.5 ms | Not built. A restarted round can change the session's state while the result waits, so it would need a digest |
+| The site process computes too | Estimated: 1.5 times the rate with one worker, nothing with four | Not built. Its GIL would delay every message |
