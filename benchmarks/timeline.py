@@ -143,7 +143,7 @@ def format_shares(
     for node, role in roles.items():
         node_runs = [run for run in runs if role != "site" or node in run.sites]
         label = role if role != "site" else "busiest site" if node == busiest_site else "other sites"
-        for suffix in ("", WORKERS_SUFFIX) if role == "site" else ("",):
+        for suffix in ("", WORKERS_SUFFIX) if role in ("site", "server") else ("",):  # A server's does its TLS.
             window = [sample for sample in samples.get(node + suffix, ()) if start_time < sample.unix_time <= end_time]
             if window and node_runs:
                 shares = compute_time_shares(window, max(run.ended_at for run in node_runs))

@@ -11,7 +11,7 @@ single server and the busiest site's main process.
 All bursts here ran on an idle virtual machine with 32 EPYC vCPUs (Zen 3): 40 runs of seed 232, a tuning seed, on 14 full-size sites. They checked
 that every run succeeded, but not the accuracy. Variants alternated within a table. The host's speed drifted by up to 20% within minutes, and
 the tables are from different commits, so compare only the rows of one table. A first burst after a start
-and a later one took equally long.
+and a later one took about equally long, so most rows have one of the former and two of the latter.
 
 ## Scheduling: no gain
 
@@ -42,16 +42,29 @@ A saturated server needs about 4 ms for each megabyte that it relays, 5 ms for t
 |---|---|---|
 | Before, with the smaller arrays | 42 to 46 | |
 | Commits collect for 2 ms per active run instead of 10 ms; no flush is awaited between the stages of a success; `TCP_CORK` around a frame | 41 to 47 | No measurable gain. The first two stay: they remove two sequential flushes and add no mechanism |
-| `TCP_CORK` alone, in the burst | 50 to 53, against 45 to 53 without | Rejected (`experiments/corked_frames.diff`). It saves a third of the `write` calls' packets, as aiohttp sends a large frame's header separately |
+| `TCP_CORK` alone, in the burst | 50 to 53, against 45 to 53 without | Rejected (`experiments/corked_frames.diff`). It saves the packet in which aiohttp sends a large frame's header |
 | Two processes terminate TLS | 26 to 29 | |
 | **One process terminates TLS (chosen)** | 27 to 29 | That process needs about 27 ms itself, so the total rises by a quarter. A server with under four cores has none |
-| Three servers, in the burst | 20 to 25 each | Still the fastest |
+| Three servers, in the burst | 20 to 25 each | A p95 of 2.5 to 2.9 s against 2.9 to 3.3 with one, all without that process |
 | Threads for TLS | Not built | `ssl` returns one record of 16 KiB for each acquisition of the GIL |
 | Processes that also parse messages and keep the arrays in shared memory | Not built | It might leave 18 ms, but the arrays' lifetimes would span processes |
 
 One process instead of two also avoids a new kind of failure. If it hangs, the whole server is silent, which the protocol handles. If it ends, all connections end.
 The server still checks each request's certificate against its own revocations. The costs are 0.2 s of a server's start, a further interpreter's memory, and
 about 0.2 MB more on a saturated link that a small message cannot overtake.
+
+In the burst at 2e977bcf, **the process gained 0.15 s**, less than the 0.5 s that it took off the loop, because the total CPU time then binds:
+
+| Variant | p95, s | The loop, core-s |
+|---|---|---|
+| Without the process | 2.48, 2.52, 2.35, 2.46, 2.45 | 1.6 to 1.7 |
+| **With it** | 2.38, 2.28, 2.35, 2.33, 2.30, 2.22 | 1.1 to 1.2 |
+| With it, one session, and workers and solves at niceness 7 | 2.35, 2.44, 2.30 | |
+| With it, the shards' autogroups at niceness 10, and workers at 7 | 2.45, 2.31, 2.26 | |
+| With it, and a site's group commit waiting up to 10 ms for an idle loop | 2.36, 2.30, 2.35 | |
+| With it, and 8 workers of one thread | 2.30, 2.14, 2.26 | |
+
+The last row also saves the workers 9% of their CPU time. It was not chosen: it doubles their number, at about 100 MiB each, and a single run's result gets one thread.
 
 Between the stages of a success, the server only starts its writes. It has to store an outcome before it passes it on, because a cancellation without the sites
 relies on the servers' records. But the stored final commit already excludes that cancellation. An outcome without a final commit is still awaited.
@@ -73,7 +86,8 @@ With three servers the p95 was 2.5 to 2.9 s, and the busiest site's event loop w
 - **A site's restart** took 4.2 s instead of 3.3. The site checks its kernels first, so that only one process compiles. Each worker then loaded numba (0.45 s),
   checked the kernels (0.55 s) and read the whole dataset, one after the other. It now loads numba during the site's check, and reads during its own. The restart took 2.94 and 3.45 s.
 - **The server's memory** was 254 MiB instead of 194. Its peak follows the number of runs that are in their final round at once, which 0.4.0's slow site had spread out: ordering the runs
-  lowered it from 234 and 240 MiB to between 189 and 222. The smaller arrays have since brought it to between 188 and 209 MiB.
+  lowered it from 234 and 240 MiB to between 189 and 222. The smaller arrays brought it to between 188 and 214 MiB. With the process for TLS, the main one has 145 to 173 MiB. The other one's peak was not
+  measured in the burst, so **their sum is probably still above 0.4.0's**.
 
 ## Wrong guesses
 

@@ -1,29 +1,30 @@
 # Where the burst's time goes
 
-The burst takes 1.7 times its lower bound; before this release's speed work it took 2.7 times. Its p95 is 1.8 to 2.2 times lower
-than that of 0.4.0. **Four of the five [targets](#against-040) were missed.** The sites' workers now use half of the CPU time.
+The burst takes 1.6 times its lower bound, which is now 1.5 s. Before this release's speed work it took 2.7 times a bound of 2.9 s.
+**The total CPU time binds, and after it the last runs' final solve.** The single server [no longer does](burst-server.md).
 
 ## Conditions
 
-Commit 11d635a7 ran 40 runs at once on 14 sites of 1 to 3 million cells and 60,000 meta-cells, one server and 32 shards. Each
+Commit 2e977bcf ran 40 runs at once on 14 sites of 1 to 3 million cells and 60,000 meta-cells, one server and 32 shards. The
 burst was the first after a start. All nodes shared one otherwise idle virtual machine: 32 AMD EPYC vCPUs (Zen 3, AVX2), 128 GiB,
-ext4, Python 3.11.7, loopback links. The busiest site has 17 runs with seed 701 and 22 with seed 720. Neither draw took part
-in tuning. Every run passed the burst's checks.
+ext4, Python 3.11.7, loopback links. The busiest site has 22 runs with seed 232, **which took part in tuning**. Every run passed the burst's checks.
+The commit had a few inactive switches for experiments.
 
 ## The table
 
 ```sh
-.venv/bin/python -m benchmarks.timeline --directory DIR --seed 720
+.venv/bin/python -m benchmarks.timeline --directory DIR --seed 232
 ```
 
-This was measured once, directly after the first and slowest of the three repeats [below](#against-040).
+This was measured once. Six further bursts without sampling had a p95 of 2.22 to 2.38 s. The last column is from seed 720, which also has 22 runs
+at its busiest site.
 
-| Whole burst | Seconds |
-|---|---|
-| p50; p95 | 3.42; 4.06 |
-| Last run | **4.27** |
-| Lower bound for this code: 82.1 core-s / 32 cores | **2.57** |
-| One run alone, the other lower bound | 0.93 |
+| Whole burst, s | 2e977bcf | 11d635a7 |
+|---|---|---|
+| p50; p95 | 1.99; 2.28 | 3.42; 4.06 |
+| Last run | **2.44** | 4.27 |
+| Lower bound for this code: 48.9 core-s (82.1 before) / 32 cores | **1.53** | 2.57 |
+| One run alone, the other lower bound | 0.56 | 0.93 |
 
 The bound takes today's CPU time as given. The arithmetic alone is far less: estimates from the operation counts of 0.4.0,
 at the peak rates in [the roofline](speed-roofline.md), add up to 0.13 core-s a run, or 0.17 s for the burst. That figure is
@@ -31,49 +32,51 @@ not measured, was not counted again for this commit, and omits encoding, encrypt
 
 | Phase, s | Half done | 90% | All | Mean duration | In the last 4 runs | Alone |
 |---|---|---|---|---|---|---|
-| Submit | 0.37 | 0.65 | 0.71 | 0.37 | 0.60 | 0.03 |
-| Admission | 0.38 | 0.80 | 0.86 | 0.05 | 0.12 | 0.00 |
-| Rounds | 2.08 | 2.69 | 2.81 | **1.44** | 1.91 | 0.39 |
-| Final solve and result | 3.23 | 4.02 | 4.23 | **1.24** | 1.43 | 0.46 |
-| Outcome | 3.41 | 4.05 | 4.27 | 0.12 | 0.04 | 0.04 |
+| Submit | 0.26 | 0.39 | 0.41 | 0.22 | 0.31 | 0.01 |
+| Admission | 0.27 | 0.41 | 0.49 | 0.02 | 0.04 | 0.00 |
+| Rounds | 1.06 | 1.46 | 1.58 | **0.76** | 1.02 | 0.25 |
+| Final solve and result | 1.94 | 2.29 | 2.43 | **0.84** | 0.91 | 0.28 |
+| Outcome | 2.00 | 2.32 | 2.44 | 0.07 | 0.02 | 0.02 |
 
-| Until 90% had ended (4.05 s) | Nodes | Core-s | Computing, % | Waiting for a core | Disk | Waiting for others | No run left |
+| Until 90% had ended (2.32 s) | Nodes | Core-s | Computing, % | Waiting for a core | Disk | Waiting for others | No run left |
 |---|---|---|---|---|---|---|---|
-| Busiest site: main process | 1 | 2.5 | 34 | 46 | 0 | 21 | 0 |
-| Its workers | 1 | 8.7 | 53 | 22 | 0 | 25 | 0 |
-| Other sites: main process | 13 | 8.4 | 10 | 10 | 1 | 60 | 18 |
-| Their workers | 13 | 31.9 | 19 | 12 | 0 | 50 | 19 |
-| Server | 1 | 3.1 | **63** | 19 | 2 | 15 | 0 |
-| Shards | 32 | 25.6 | 15 | 2 | 0 | 82 | 0 |
-| Client | 1 | 0.5 | 6 | 2 | 0 | 92 | 0 |
+| Busiest site: main process | 1 | 1.4 | 34 | 44 | 4 | 17 | 0 |
+| Its workers | 1 | 5.1 | 53 | 36 | 0 | 11 | 0 |
+| Other sites: main process | 13 | 4.8 | 10 | 12 | 1 | 67 | 10 |
+| Their workers | 13 | 13.4 | 18 | 16 | 0 | 57 | 9 |
+| Server, without the 1.0 core-s of its process for TLS | 1 | 1.4 | 50 | 26 | 0 | 24 | 0 |
+| Shards | 32 | **21.0** | 26 | 4 | 0 | 70 | 0 |
+| Client | 1 | 0.4 | 8 | 5 | 0 | 87 | 0 |
 
-| The last 4 runs: sites (their runs) | Admitted, s | Ended, s |
-|---|---|---|
-| protein-4 (4), rna-1 (22) | 0.80 | 4.10 |
-| protein-4 (4), rna-1 (22) | 0.80 | 4.14 |
-| protein-3 (5), rna-1 (22) | 0.85 | 4.20 |
-| protein-6 (1), rna-1 (22) | 0.75 | 4.27 |
-
-**The last runs were last because they started late at the site with the most work.** All four used rna-1, and their submits took
-0.60 s against a mean of 0.37 s. The 18 runs without that site had a median of 2.59 s and ended by 3.25 s. The tail itself is
-0.2 s. No fault was injected, and all nodes had the same processor.
+The last four runs all used the busiest site, and were admitted after 0.40 to 0.49 s. The 18 runs without that site had a median of
+1.70 s and ended by 2.19 s.
 
 ## What binds now
 
-- **Total CPU time** explains 2.6 of the 4.3 s. The sites' workers have 50% of it, the shards 32%, the sites' main processes 14%
-  and the server 4%. A third of 0.4.0's p95 is 2.1 and 2.7 s, which leaves no room above that bound.
-- **The single server** is runnable for 82% of the time, and its 3.1 core-s are 77% of one core.
-  [Three servers](speed-messages.md) were faster on smaller sites, and were not measured here.
-- **The busiest site** takes part in every run of the last second. Its main process is runnable for 80% of the time, and its workers for 75%.
+In another such burst, the busy cores in each 0.2 s were 7, 17, 21, 23, 26, 29, 30, 30, 28, 25, 16, 8 and 2.
 
-No part of a result stands out. One at 2 million cells took 230 ms on a loaded Zen 4 core, and the rounds 60 ms. Its profile has
-35% in multiplication loops, 44% in other kernels, and 21% in numpy, Python and reads, with no other part above 4%.
-Nothing in those kernels was changed.
+- **Total CPU time** explains 1.5 of the 2.4 s. The shards have 43% of it, the sites' workers 38%, their main processes 13% and the server 5%.
+- **The start.** The 40 submits take 0.4 s, and until then most cores have no work. Each has a TLS handshake of 5 ms.
+- **The end.** A final solve takes 0.42 s in the burst against about 0.15 s alone, when it has several threads, and the result 0.36 s. The cores empty
+  while the last runs do both, one after the other.
+- **The busiest site's main process** is runnable for 78% of the time. Its event loop waits for the GIL for a third of the first and of the last 0.6 s, while
+  threads check new runs and store results.
 
-Untested: the local cluster starts each node in its own session, so Linux's autogroup scheduling gives the busiest site the same
-share of the processor as one shard.
+No order of the runs, priority or scheduling group [changed the p95](burst-server.md#scheduling-no-gain).
+
+## One run over 40 ms and 100 Mbit/s
+
+Three runs took 1.37 s each. The last one spent, in ms:
+
+| Opening | Round 0 | Rounds 1 to 7: sites; solves and commits | Final solve | Final assignment | Result | Outcome |
+|---|---|---|---|---|---|---|
+| 56 | 163 | 532; 110 | 153 | 118 | 79 | 148 |
+
+Its 16 round trips are 0.64 s of that.
 
 ## Against 0.4.0
+
+This comparison is from 11d635a7, before the changes above.
 
 ```sh
 .venv/bin/python -m benchmarks.burst --directory DIR --seed 701 720
@@ -160,11 +163,11 @@ That burst waited for the main process of its busiest site, while 60% of the CPU
 
 - **Phases.** The client times the submit's reply and the outcome. The other phases end at the later of the two sites:
   admission with its first audited message, the rounds with its last, and the result with the modification time of its file.
-- **Shares.** A separate process read the state and the `schedstat` of every thread 44 times. A process counts as runnable if
+- **Shares.** A separate process read the state and the `schedstat` of every thread 49 times. A process counts as runnable if
   any thread is, otherwise as on disk if any is in uninterruptible sleep, and otherwise as waiting. A row of one node thus has
   an error of about 7 points, and a flush is hidden while another thread is runnable.
 - **Derived:** the runnable share is split in the ratio of the threads' CPU time to their run queue time. That understates
   computing where many threads queue at once.
-- **Not measured:** which lock or peer a sleeping thread waits for, and why threads queue while 38% of the CPU capacity is unused.
+- **Not measured:** which lock or peer a sleeping thread waits for.
   Sending is part of computing on loopback. Separate machines and more than 40 runs are not covered.
-- **Cost of sampling.** The p95 was 4.06 s with it, and 4.17 s in the same repeat without.
+- **Cost of sampling.** The p95 with it lies within the range of the bursts without.
