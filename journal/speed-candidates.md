@@ -119,6 +119,11 @@ not alternate, and that machine's speed drifts by 15%.
 | 81004860 | 0.95 |
 | e1f5aa41: groups of 8, the ranges, and the rounds' first changes | 0.53 to 0.62 |
 | 74efce17: also the directions' kernels | 0.58 |
+| **2e977bcf: every change, six bursts** | **0.47 to 0.50** |
+| The same with 8 workers of one thread, which [need twice the memory](burst-server.md) | 0.44 to 0.45 |
+
+**The target was missed** by 4 to 11%. So was that of 300 runs a minute for a one-core site: with 3 million cells, `benchmarks.site_rate --workers 0`
+rose from 114 at 81004860 to 251 at 4a046045, in one measurement each. Both commits differ by other work too.
 
 **What binds.** Of a result's 176 ms under `perf`, the cells' choice has 67, and its products, at the core's peak, 31. Confidence and encoding have
 28, the candidates 17, the verified reads 15 and the meta-cells' scores 8. In a serving worker, the rounds take 80 ms instead of the 57
