@@ -25,7 +25,7 @@ def load_compiler() -> None:
 
 
 def _compile_cached(function: _Function, **options: Any) -> _Function:
-    kernel = njit(nogil=True, error_model="numpy", **options)(function)
+    kernel = njit(nogil=True, error_model="numpy", no_cfunc_wrapper=True, **options)(function)
     kernel._cache = KernelCache(kernel)
     return cast(_Function, kernel)
 
