@@ -8,7 +8,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 |---|---|
 | Reference | [The baseline commit](baseline.md), [the accuracy measure](synthetic-accuracy-measure.md), [the synthetic generator](synthetic-generator.md), [simulated tissue](synthetic-tissue.md), [the real-data benchmark](accuracy-benchmark.md), [the accuracy of version 3](version-3-accuracy.md), version 1 against its targets: [accuracy](version-1-accuracy.md) and [speed](version-1-speed.md) |
 | Input | [Readers](input-readers.md), [built-in links](input-links.md), [classifying columns](input-columns.md), [further misreads](input-misreads.md) |
-| Preparation | [Meta-cell purity](prepare-purity.md), [scale](prepare-scale.md), [donors](prepare-donors.md), [contributor floor](prepare-floors.md), [differencing](prepare-differencing.md), [noise and caps](prepare-noise.md), [equal weights for donors](donor-weights.md), [preparing from a sample](prepare-sampling.md), [the first compilation](first-compilation.md) |
+| Preparation | [Meta-cell purity](prepare-purity.md), [scale](prepare-scale.md), [donors](prepare-donors.md), [contributor floor](prepare-floors.md), [differencing](prepare-differencing.md), [noise and caps](prepare-noise.md), [equal weights for donors](donor-weights.md), [preparing from a sample](prepare-sampling.md), [its speed](prepare-speed.md), [the first compilation](first-compilation.md) |
 | Method | [Populations, and the choice of the defaults](method-tuning.md), [support, the verdict and `match_score`](method-support.md) |
 | Lineages | [Calls, the restricted run and two filters](method-lineages.md), [declarations, local cells and the simulator's genes](lineages-interface.md) |
 | Method, version 1 | [The refinement loop](method-refinement.md), [from pairs to cells](method-finish.md), [confidence](method-confidence.md), [site-only populations](method-site-only.md), [the verdict](method-verdict.md) |

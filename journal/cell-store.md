@@ -94,3 +94,24 @@ Accepting a source only with the manifest's digests made any corrected label sto
 returned, which release 0.4.0 did not need. The site now prepares the lost dataset from the edited source if all digests of values
 are equal, because the dataset's digest then proves the order. It does not install the edited annotations: that would take over an edit
 silently.
+
+## The disk of 14 sites
+
+The burst's 14 sites took 22 GiB, against 12 with release 0.4.0. The whole difference is this store, which replaces their 30 GB of sources.
+These are MiB of one copy for 3 million cells:
+
+| | Dataset | Store, before | Store, now |
+|---|---|---|---|
+| Protein | 529 | 161 | 137 |
+| RNA, 418 counts a cell | 530 | 1,060 | 980 |
+
+| Option | Verdict |
+|---|---|
+| Differences of the input rows, and a dictionary of each segment's texts | Chosen. Ascending integers, also the offsets of strings, took 3 bytes each after zstd. A row and a label now take under 1.5 bytes, not 7.5 |
+| Byte planes for the escaped gaps and values | Chosen: 0.79 instead of 0.85 bytes a count, and zstd takes half the time |
+| 5 or 6 bits for the gap, and the rest for the value | 1% less for RNA, but 5 to 13% more for protein, and twice its time |
+| Planes of all gaps and values, without codes | 0.86 bytes a count, and twice the time |
+| No mirror of a dataset, which the store can reproduce | 5.5 GiB less. Rejected: one damaged block would stop all runs and exports for minutes, and a redacted dataset cannot be reproduced |
+| One copy of the values while their source exists | 5 GiB less. Rejected: a steward may delete the source at any time |
+
+That leaves about 21 GiB.

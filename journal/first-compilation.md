@@ -17,5 +17,15 @@ node, `match` compiles that list in up to 8 processes, which claim one module at
 later calls skip this. An outdated entry is skipped, and a missing kernel compiles at its first call, so a stale list costs only time.
 
 **Result.** On four cores of a machine with a load of 57, the first call took 37 and 39 s and 107 core-s, of which the compilation took 21 s;
-a later call took 15 s there. With an outdated list, on four cores that three other jobs shared, it took 39 to 44 s. The target of 25 s has
-not been measured on idle cores. The list was outdated within half an hour, when a tuple gained a field, and numba then raised `IndexError`.
+a later call took 15 s there. With an outdated list, on four cores that three other jobs shared, it took 39 to 44 s. The list was outdated within half an hour, when a tuple gained a field, and numba then raised `IndexError`.
+
+**On four idle cores** it took 36 s and 120 to 126 core-s, three times, and a later call 8 s, so the target of 25 s is missed. The 145 kernels had grown to 117
+core-s. The solver's `_scan_batches` takes 14 of them with its callees, the link test 13, and the label checks and votes 13.
+
+| Change | Gain, core-s |
+|---|---|
+| `argsort`, `sum(axis=1)` and array expressions in numpy, instead of inside `_has_complementary_rows` | 6.5 |
+| No C wrapper for any kernel, which only first-class function values need | 6 |
+| Omitting the labels' kernels from a `match` without labels | About 7; not built, because it needs a second list |
+
+The call was not timed again. The target needs another 20 core-s, from kernels whose shape decides their speed.

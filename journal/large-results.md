@@ -27,7 +27,9 @@ zero to fit the disk, 100 million cells took 0.92 GiB. An h5ad file of that size
 The limit found a fault that peak memory had hidden: a release of 10 genes from 1.5 million cells kept a view of each block's buffers
 for all genes, which were reserved but never touched. The limit also counts 1 GiB that Arrow's default allocator reserves, and 40 MB for each thread of each OpenBLAS.
 That made `fedmatch.match` fail on 6 million cells under 4 GiB, with a peak of 2.7 GiB. `pyarrow.set_memory_pool` does not prevent the
-reservation; only an environment variable does, which the command sets and a library should not.
+reservation; only an environment variable does, which the command sets and a library should not. The IPC writer
+uses the default pool regardless, and the threads' malloc arenas keep another 1.2 GiB mapped after a preparation. `fedmatch.match` therefore prepares
+large inputs in a child process: with 4.5 million cells, the caller's data segment peaks at 2.8 instead of 4.8 GiB.
 
 ## Exports
 

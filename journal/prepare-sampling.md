@@ -83,6 +83,8 @@ unsampled cell costs half as much as a sampled one.
 
 ## Result
 
+These are the first figures. [The later changes](prepare-speed.md) have the current ones.
+
 Core-seconds of `site prepare` with the import, alternately with 0.4.0 on one thread, while other jobs used most of the 32 cores. The
 first repetition shared its core with another job.
 
@@ -118,5 +120,23 @@ with less than a fifth of the cells sampled.
 
 ## Privacy
 
-With 70% of the cells sampled in every preparation, the tests of `tests/privacy` pass once they count only contributing cells, with two
-exceptions. One marked as an expected failure passes. In one of four paths, 36% of the changed labels were at an edit, where the limit is a third.
+With 70% of the cells sampled in every preparation, 36% of the changed labels were at one of ten edits, where the limit is a third.
+I suspected the sample, but the cause was the test's set-up, which also lowered the number of meta-cells. Each row has 1,000
+trials (`experiments/sampled_label_edits.py`):
+
+| Cells | Sampled | Meta-cells | Changed labels at an edit | Share | Trials over the limit |
+|---|---|---|---|---|---|
+| 3,200 | All | 312 | 8.7 of 34.5 | 0.256 | 5% |
+| 3,200 | 2,240 | 224 | 8.6 of 26.2 | 0.335 | 42% |
+| 2,240 | All | 222 | 8.8 of 26.0 | 0.346 | 53% |
+| 4,576 | 3,200 | 308 | 8.7 of 34.5 | 0.256 | 6% |
+| 32,000 | 3,200 | 312 | 8.7 of 34.8 | 0.254 | 5% |
+
+A real sample has twice the cells that the requested meta-cells need, so it lowers their number only if most cells stay local. A test now
+holds that rule. `experiments/sampled_privacy.py` runs all of `tests/privacy` with a sample and a cohort that is larger by as much. It found two more things:
+
+- A gene of pure noise counted as usable, because the share that chance explains was computed from all cells. That is fixed.
+- About 1% of a clone's unsampled cells join a shared meta-cell; none of its sampled cells did, in 16 cohorts. They enter no
+  mean and no label, only the catalog's number of shared cells, so the test counts contributing cells.
+
+With the plugin, the test that sets its own sample fails its set-up, and one expected failure passes.
