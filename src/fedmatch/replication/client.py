@@ -310,22 +310,32 @@ class QuorumClient(ServerPool):
     @_repeat_for_new_servers
     def list_runs(self, count: int, include_unfinished: bool, key: str | None = None) -> ListedRuns:
         """Return the newest runs of all servers, or those of the servers of the run id prefix `key`."""
-        requested_count = count
+        requested_count, removed_ids = count, set[str]()
+        run_lists, gap = self._read_run_lists(requested_count, include_unfinished, key)
         while True:
-            run_lists, gap = self._read_run_lists(requested_count, include_unfinished, key)
-            unknown_sites = (gap and gap.sites) or frozenset()
-            statuses = merge_run_lists(run_lists, self.members.placement, count, include_unfinished, unknown_sites)
-            if requested_count >= api.MAX_LIST_COUNT or has_newest_runs(statuses, count, run_lists, requested_count):
-                break
-            requested_count = min(2 * requested_count, api.MAX_LIST_COUNT)
-        run_ids = list_unreplicated_run_ids(statuses, run_lists, self.members.placement)
-        run_ids |= {status.run_id for status in statuses if not unknown_sites.isdisjoint(get_sites(status))}
+            unknown_sites, placement = (gap and gap.sites) or frozenset(), self.members.placement
+            statuses = merge_run_lists(run_lists, placement, count, include_unfinished, unknown_sites, removed_ids)
+            if requested_count < api.MAX_LIST_COUNT and not has_newest_runs(
+                statuses, count, run_lists, requested_count
+            ):
+                requested_count = min(2 * requested_count, api.MAX_LIST_COUNT)
+                run_lists, gap = self._read_run_lists(requested_count, include_unfinished, key)
+                continue
+            listed = self._confirm_statuses(ListedRuns(statuses, gap), run_lists)
+            if not any(status.is_removed for status in listed):
+                return listed
+            removed_ids.update(status.run_id for status in listed if status.is_removed)  # Older runs replace them.
+
+    def _confirm_statuses(self, listed: ListedRuns, run_lists: Mapping[str, api.RunList]) -> ListedRuns:
+        """Read each status again that no report quorum is known to hold."""
+        run_ids = list_unreplicated_run_ids(listed, run_lists, self.members.placement)
+        run_ids |= {status.run_id for status in listed if not listed.unknown_sites.isdisjoint(get_sites(status))}
         try:
-            current = [self._read_status(status.run_id) if status.run_id in run_ids else status for status in statuses]
+            statuses = [self._read_status(status.run_id) if status.run_id in run_ids else status for status in listed]
         except (UnavailableError, PolicyError) as error:
-            causes = gap and gap.message, f"the list of runs may be outdated: {error}"
-            raise IncompleteListError("; ".join(filter(None, causes)), statuses) from error
-        return ListedRuns((status for status in current if not status.is_removed), gap)
+            causes = listed.gap and listed.gap.message, f"the list of runs may be outdated: {error}"
+            raise IncompleteListError("; ".join(filter(None, causes)), list(listed)) from error
+        return ListedRuns(statuses, listed.gap)
 
     def _read_status(self, run_id: str) -> api.RunStatus:
         return merge_statuses(self.read_statuses(api.GetStatus(run_id), run_id))

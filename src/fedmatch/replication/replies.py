@@ -117,12 +117,14 @@ def merge_run_lists(
     count: int,
     include_unfinished: bool,
     unknown_sites: Set[str] = frozenset(),
+    later_removed_ids: Set[str] = frozenset(),
 ) -> list[RunStatus]:
     """Return the `count` newest runs of the servers' `run_lists`, newest first.
 
     Of the runs with `unknown_sites`, whose policies may have changed, only the researcher's own are included.
     """
     removed_run_ids = {run_id for run_list in run_lists.values() for run_id in run_list.removed_run_ids}
+    removed_run_ids.update(later_removed_ids)
     excluded_run_ids = removed_run_ids | _list_hidden_run_ids(run_lists) | _list_other_run_ids(run_lists, unknown_sites)
     copies = defaultdict[str, dict[str, RunStatus]](dict)
     for server, run_list in run_lists.items():

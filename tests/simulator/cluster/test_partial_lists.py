@@ -77,3 +77,20 @@ def test_new_runs_of_two_restarted_sites_are_listed_while_a_server_is_down():
         assert [(status.run_id, status.state) for status in statuses] == [(plan.run_id, "succeeded")]
 
     simulate_scenario(execute_schedule, sites=(*SITES, "protein-2"))
+
+
+def test_list_keeps_its_count_if_a_run_is_removed_before_its_status_is_confirmed(monkeypatch):
+    """A shorter list would say that there are no older runs, which also ends a search."""
+
+    async def execute_schedule(scenario):
+        *run_ids, removed_id = [await scenario.submit_runs() for _ in range(3)]
+
+        def remove_listed_run(statuses, *_):
+            monkeypatch.undo()
+            scenario.checker.remove_run(scenario.consortium.create_client("client"), removed_id)
+            return {status.run_id for status in statuses}
+
+        monkeypatch.setattr("fedmatch.replication.client.list_unreplicated_run_ids", remove_listed_run)
+        assert [status.run_id for status in await scenario.call_client("list_runs", 2)] == run_ids[::-1]
+
+    simulate_scenario(execute_schedule)
