@@ -37,3 +37,13 @@ were refused until the collector gave up.
 
 Excusing those exports would have left the site's results unchecked. During the final exports, the steward now also reads the servers'
 overviews. The two checks that decide whether a site may wait for its steward apply to that confirmation too; on the record of seed 811, both accept it.
+
+Seed 1217 met the same wait inside a scenario. The steward had edited a source, and `site prepare` was refused until the scenario's time expired.
+When the site later lost both disks, it could not import the changed source, so a release was refused and a backup lacked the annotations, both as
+documented. The scenario now completes its import, and confirms the withdrawals if that needs it.
+
+## A list that was one run short
+
+Seed 1217 also found a fault of the product: two lists had 149 of the 150 requested runs, although hundreds of older ones existed. The client
+reads a status again if no quorum is known to hold it, and dropped a run that had been removed in between. A short list means that there are no older
+runs, so a search by name or filter would have ended there. The client now replaces such a run with the next older one.

@@ -13,8 +13,10 @@ from tests.faults.losses import record_losses
 from tests.faults.node_faults import Fault, replace_disks
 from tests.faults.researcher import Job, Researcher
 from tests.faults.storage_faults import lose_disks_in_turn, restore_backup
+from tests.system.commands import wait_until
 
 _REMOVED_RUN_COUNT = 6
+_IMPORT_TIMEOUT_SECONDS = 600.0
 _ISOLATION_SECONDS = 12.0
 """How long the restarted sites reach only the server that missed a request."""
 
@@ -47,7 +49,13 @@ class Scenario:
         fields = {"site": self.dataset.site, "dataset": self.dataset.name, "start_time": time.time()}
         edit(self.dataset)
         site = getattr(self, self.dataset.side)
-        self.researcher.retry_call(lambda: site.steward.take_over_edit(site.node, self.dataset) or None)
+
+        def import_edit():
+            """A restored site refuses until its steward has confirmed its withdrawals."""
+            site.steward.confirm_withdrawals_of_idle_sites()
+            return site.steward.take_over_edit(site.node, self.dataset)
+
+        wait_until(import_edit, _IMPORT_TIMEOUT_SECONDS)
         self.protein.writer.write_event(event, **fields)
 
     def block_servers(self, sites, reachable_server=None):

@@ -184,11 +184,11 @@ class Steward:
         with suppress(FedmatchError):
             sites = [site for overview in self._cluster.client.get_overviews() for site in overview.sites]
         names = {site.name for site in sites if site.is_connected and _RESTORED_REASON in (site.catch_up_reason or "")}
-        self._wait_start_times = {name: self._wait_start_times.get(name, time.monotonic()) for name in names}
-        for name in names:
-            if time.monotonic() > self._wait_start_times[name] + _PAUSE_DELAY_SECONDS:
-                self._confirm_site(name, start_time)
-                del self._wait_start_times[name]
+        times = {name: self._wait_start_times.get(name, time.monotonic()) for name in names}
+        due_names = {name for name in names if time.monotonic() > times[name] + _PAUSE_DELAY_SECONDS}
+        self._wait_start_times = {name: times[name] for name in names - due_names}
+        for name in due_names:
+            self._confirm_site(name, start_time)
 
     def _confirm_site(self, name, start_time):
         site = self._cluster.nodes[name]
