@@ -41,7 +41,7 @@ A saturated server needs about 4 ms for each megabyte that it relays, 5 ms for t
 | Option | The loop's ms a run, in `relay_load.py` | Decision |
 |---|---|---|
 | Before, with the smaller arrays | 42 to 46 | |
-| Commits collect for 2 ms per active run instead of 10 ms; no flush is awaited between the stages of a success; `TCP_CORK` around a frame | 41 to 47 | No measurable gain. The first two stay: they remove two sequential flushes and add no mechanism |
+| Commits collect for 2 ms per active run instead of 10 ms; no flush is awaited between the stages of a success; `TCP_CORK` around a frame | 41 to 47 | No measurable gain. Only the first stays |
 | `TCP_CORK` alone, in the burst | 50 to 53, against 45 to 53 without | Rejected (`experiments/corked_frames.diff`). It saves the packet in which aiohttp sends a large frame's header |
 | Two processes terminate TLS | 26 to 29 | |
 | **One process terminates TLS (chosen)** | 27 to 29 | That process needs about 27 ms itself, so the total rises by a quarter. A server with under four cores has none |
@@ -66,8 +66,8 @@ In the burst at 2e977bcf, **the process gained 0.15 s**, less than the 0.5 s tha
 
 The last row also saves the workers 9% of their CPU time. It was not chosen: it doubles their number, at about 100 MiB each, and a single run's result gets one thread.
 
-Between the stages of a success, the server only starts its writes. It has to store an outcome before it passes it on, because a cancellation without the sites
-relies on the servers' records. But the stored final commit already excludes that cancellation. An outcome without a final commit is still awaited.
+The server awaits its write between the stages of an outcome again. Without that, seed 996 of the simulator lost an unreported outcome
+at both sites before the server had a copy. That is outside the fault model, but the saving was not measurable.
 
 ## The busiest site
 

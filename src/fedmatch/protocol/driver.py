@@ -26,15 +26,7 @@ from fedmatch.protocol.instructions import (
     StoreRecord,
 )
 from fedmatch.protocol.messages import Position, StepOutput
-from fedmatch.protocol.records import (
-    Commit,
-    Outcome,
-    OutcomeStage,
-    RunRecord,
-    TerminalState,
-    merge_records,
-    propose_outcome,
-)
+from fedmatch.protocol.records import Commit, Outcome, OutcomeStage, RunRecord, TerminalState, propose_outcome
 from fedmatch.protocol.spec import ALGORITHM_VERSION, PARTNER_SIDES, SIDES, Side
 from fedmatch.protocol.versions import compute_version
 
@@ -235,12 +227,7 @@ def _settle_outcome(record: RunRecord, state: TerminalState, reason: str | None)
         side: Side = "rna" if stage == OutcomeStage.DECIDED else "protein"
         request = messages.Merge(record, proposal if stage == OutcomeStage.NONE else None)
         replies = yield from _call_sites(record, {side: request}, messages.Merged)
-        received = replies[side].record
-        if record.is_complete and received.run_id == record.run_id and not received.is_settled:
-            # The stored final commit already excludes a cancellation without the sites, so nothing awaits this write.
-            yield StartStore(record := merge_records(record, received))
-        else:
-            record = yield from _store_reply(record, received)
+        record = yield from _store_reply(record, replies[side].record)
         if record.outcome_stage == stage:
             raise RejectionError("out_of_sync", f"the {side} site left the outcome at stage {stage.name}")
     return record

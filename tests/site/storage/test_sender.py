@@ -95,11 +95,14 @@ def test_genes_below_the_floors_release_nothing_and_the_others_do_not_depend_on_
     np.testing.assert_array_equal(decode_arrays(part.arrays)["values"][:, 0], whole[::-2, 1])
 
 
-@pytest.mark.parametrize("kind", ["labels", "genes"])
-def test_unknown_name_is_reported_without_a_path(site, kind):
+def test_unknown_column_is_reported_without_a_path(site):
     with pytest.raises(ReleaseError, match="'absent'") as error:
-        site.compute_release(kind, "absent")
+        site.compute_release("labels", "absent")
     assert site.path.name not in str(error.value)
+
+
+def test_absent_gene_is_released_like_a_withheld_one(site):
+    assert site.compute_release("genes", "absent").arrays == site.compute_release("genes", GENES[-1]).arrays
 
 
 def test_copy_of_the_donor_column_releases_nothing(site):
