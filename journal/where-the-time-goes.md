@@ -1,6 +1,7 @@
 # Where the burst's time goes
 
-The burst takes 1.6 times its lower bound, which is now 1.5 s. Before this release's speed work it took 2.7 times a bound of 2.9 s.
+On draws that took no part in tuning, the burst's p95 is 2.4 s, which is [0.29 to 0.42 of 0.4.0's](#against-040).
+The profiled burst takes 1.6 times its lower bound of 1.5 s. Before this release's speed work it took 2.7 times a bound of 2.9 s.
 **The total CPU time binds, and after it the last runs' final solve.** The single server [no longer does](burst-server.md).
 
 ## Conditions
@@ -76,59 +77,66 @@ Its 16 round trips are 0.64 s of that.
 
 ## Against 0.4.0
 
-This comparison is from 11d635a7, before the changes above.
+Commit ea35e1fb and 0.4.0 alternated three times on one otherwise idle machine of 32 AMD EPYC vCPUs, without sampling or a warm-up.
+Each prepared its own sites. Seeds 717 and 748 took no part in tuning, and their busiest sites have 17 and 22 runs.
+The later commit c2dc06cc awaits two more of the server's flushes in each outcome, and was not measured.
 
 ```sh
-.venv/bin/python -m benchmarks.burst --directory DIR --seed 701 720
-.venv/bin/python -m benchmarks.burst --directory DIR --seed 701 --wide-area --runs 1
-.venv/bin/python -m benchmarks.burst --directory DIR --seed 720 --flush-delay 0.1
+.venv/bin/python -m benchmarks.burst --directory DIR --seed 717 748
+.venv/bin/python -m benchmarks.burst --directory DIR --seed 748 --flush-delay 0.1
+.venv/bin/python -m benchmarks.burst --directory DIR --seed 717 --wide-area --runs 1
 .venv/bin/python -m benchmarks.atlas --directory DIR
 ```
 
 | Target | Measured, median | Verdict |
 |---|---|---|
-| A p95 of a third of 0.4.0's | 0.56 of it with seed 701, 0.46 with seed 720 | Missed |
-| 1.3 core-s a run | 1.93 | Missed |
-| A run over 40 ms and 100 Mbit/s in 1.4 s | 1.77 s | Missed |
-| With flushes of 100 ms, a p95 of at most 1.5 times the usual | 1.17 (1.04, 1.17 and 1.27 by repeat) | Met |
-| An atlas of 14 sites in 15 s | 15.2 s, once | Missed |
+| A p95 of a third of 0.4.0's | 0.42 of it with seed 717, 0.29 with seed 748 | Missed with 17 runs, met with 22 |
+| 1.3 core-s a run | 1.32; three of the six bursts met it | Narrowly missed |
+| A run over 40 ms and 100 Mbit/s in 1.4 s | 1.45 s; one of the three repeats met it | Narrowly missed |
+| With flushes of 100 ms, a p95 of at most 1.5 times the usual | 1.43 (1.44, 1.43 and 1.33 by repeat) | Met |
+| A loss of mean accuracy of at most 0.002 | 0.001, from means rounded to three digits | Met |
+| An atlas of 14 sites in 15 s | 4.9 and 5.2 s | Met |
 
-The commits alternated three times, without sampling or a warm-up, and each prepared its own sites. Each cell has the three
-repeats in order. None was discarded.
+Each cell has the three repeats in order. None was discarded, and no check failed.
 
-| Measure | 0.4.0 (4aa17ec) | 11d635a7 |
+| Measure | 0.4.0 (4aa17ec) | ea35e1fb |
 |---|---|---|
-| **Seed 701:** p50, s | 4.61, 5.46, 5.66 | 3.07, 3.24, 2.87 |
-| p95, s | 5.13, 6.19, 6.27 | 3.49, 3.71, 3.20 |
-| One run alone, s | 0.96, 1.15, 1.14 | 0.72, 0.76, 0.69 |
-| Core-s a run | 2.66, 2.94, 2.91 | 1.89, 2.07, 1.75 |
-| Of those: sites; shards | 1.35, 1.49, 1.51; 1.24, 1.36, 1.31 | 1.23, 1.35, 1.14; 0.58, 0.64, 0.55 |
-| Server | 0.07, 0.09, 0.09 | 0.07, 0.08, 0.06 |
-| Largest site; server, MiB | 1,016, 1,015, 1,030; 189, 186, 194 | 1,038, 1,043, 1,046; 251, 249, 254 |
-| Accuracy in every repeat: mean; worst run | 0.906; 0.864 | 0.909; 0.888 |
-| **Seed 720:** p50, s | 5.71, 6.41, 6.46 | 3.44, 3.06, 2.66 |
-| p95, s | 7.05, 8.16, 8.09 | 4.17, 3.72, 3.24 |
-| One run alone, s | 0.97, 1.17, 1.08 | 0.90, 0.80, 0.70 |
-| Core-s a run | 2.51, 2.82, 2.71 | 2.11, 1.96, 1.77 |
-| Of those: sites; shards | 1.26, 1.41, 1.36; 1.18, 1.33, 1.26 | 1.35, 1.29, 1.15; 0.67, 0.60, 0.55 |
-| Server | 0.07, 0.08, 0.08 | 0.09, 0.08, 0.07 |
-| Largest site; server, MiB | 1,024, 1,016, 1,026; 182, 179, 172 | 1,049, 1,053, 1,058; 217, 219, 215 |
-| Accuracy in every repeat: mean; worst run | 0.906; 0.872 | 0.906; 0.872 |
-| A site's restart afterwards, s | 3.27, 3.30, 3.16 | 4.82, 4.22, 3.93 |
-| **Flushes of 100 ms, seed 720:** p50, s | | 3.69, 3.68, 3.44 |
-| p95, s | | 4.35, 4.37, 4.10 |
-| Core-s a run | | 2.03, 1.94, 1.83 |
-| **40 ms and 100 Mbit/s:** the first run after a start, s | 2.25, 2.32, 2.17 | 1.94, 1.74, 1.75 |
-| The median of the next three, s | 2.15, 2.29, 2.09 | 1.90, 1.77, 1.66 |
-| **Time that the vCPUs waited for the host**, s | 1, 9, 3 | 36, 4, 3 |
+| **Seed 717:** p50, s | 3.92, 3.53, 4.13 | 1.97, 2.26, 2.17 |
+| p95, s | 5.53, 5.37, 6.26 | 2.15, 2.49, 2.35 |
+| One run alone, s | 1.19, 0.98, 1.12 | 0.57, 0.73, 0.65 |
+| Core-s a run | 2.80, 2.60, 2.85 | 1.30, 1.47, 1.38 |
+| Of those: sites; shards | 1.41, 1.30, 1.45; 1.31, 1.22, 1.32 | 0.67, 0.77, 0.71; 0.56, 0.62, 0.60 |
+| Server | 0.08, 0.07, 0.09 | 0.06, 0.07, 0.07 |
+| Largest site; server, MiB | 1,029, 1,023, 1,026; 198, 191, 196 | 1,012, 1,009, 1,017; 230, 231, 237 |
+| Accuracy in every repeat: mean; worst run | 0.908; 0.882 | 0.907; 0.902 |
+| **Seed 748:** p50, s | 6.81, 5.78, 6.46 | 1.96, 2.13, 2.08 |
+| p95, s | 8.53, 7.37, 8.33 | 2.31, 2.48, 2.42 |
+| One run alone, s | 1.21, 1.02, 1.17 | 0.61, 0.57, 0.61 |
+| Core-s a run | 2.86, 2.59, 2.74 | 1.28, 1.34, 1.30 |
+| Of those: sites; shards | 1.45, 1.30, 1.38; 1.33, 1.21, 1.28 | 0.66, 0.70, 0.67; 0.56, 0.57, 0.57 |
+| Server | 0.09, 0.08, 0.08 | 0.06, 0.07, 0.06 |
+| Largest site; server, MiB | 1,050, 1,047, 1,055; 177, 178, 179 | 1,045, 1,023, 1,031; 222, 214, 218 |
+| Accuracy in every repeat: mean; worst run | 0.908; 0.882 | 0.907; 0.892 |
+| A site's restart afterwards, s | 3.39, 3.40, 3.45 | 2.98, 3.44, 3.55 |
+| **Flushes of 100 ms, seed 748:** p50, s | | 2.99, 3.15, 2.87 |
+| p95, s | | 3.33, 3.54, 3.22 |
+| One run alone, s | | 2.10, 2.15, 2.15 |
+| Core-s a run | | 1.31, 1.42, 1.34 |
+| Largest site, MiB | | 1,069, 1,074, 1,091 |
+| A site's restart afterwards, s | | 9.06, 10.97, 9.28 |
+| **40 ms and 100 Mbit/s:** the first run after a start, s | 2.21, 2.16, 2.15 | 1.43, 1.42, 1.55 |
+| The median of the next three, s | 2.22, 2.08, 2.15 | 1.37, 1.45, 1.50 |
+| A site's restart afterwards, s | 3.60, 3.32, 3.40 | 3.54, 3.95, 4.27 |
+| **Time that the vCPUs waited for the host**, s | 12, 1, 4 | 3, 8, 7 |
 
-The CPU time fell at the shards, by half. The sites' ranges overlap. **Three figures are clearly worse than with 0.4.0**, and their causes
-were not traced: a site's restart, the server's memory, and the prepared cluster's size on disk, which is 22 GiB instead of 12.
+The CPU time fell by half at the sites, and by 56% at the shards. **Two figures are clearly worse than with 0.4.0**: the server's memory,
+and the prepared cluster's size on disk, which is 21 GiB instead of 12. A site's restart behind the slow link may be slower too.
+Slow flushes cost a single run more than the burst: it takes 3.5 times as long.
 
-The atlas ran once, last. Its 49 runs were matched after 5.7 s, and the labels and axes took the other 9.5 s. Each run cost 5.29 core-s
-at the sites, 0.61 at the shards and 0.15 at the server. Before the speed work, one atlas on another such machine took 12.9 s, so **a slowdown is
-possible**. The repeat with a site, the server and the client killed after 28 matched runs took only 11.0 s, with equal exports.
-Why it was faster was not traced; warm caches are the likely cause.
+The atlas ran after the bursts of the first and of the last repeat, on a restarted cluster without cached labels. Its 49 runs were matched after
+3.2 and 3.6 s, and labelled after 4.4 and 4.7 s. Each run cost 1.53 and 1.65 core-s at the sites, 0.56 and 0.59 at the shards, and 0.08 at the server.
+One further atlas, with a site, the server and the client killed after 20 matched runs, took 10.1 s. All three had equal exports.
+These times exclude loading and hashing the 14 sites' exports, which took 15.5 to 16.8 s in parallel.
 
 ## Workers and threads
 
