@@ -45,7 +45,7 @@ class StoreRecord(Instruction, frozen=True):
 
 
 class StartStore(Instruction, frozen=True):
-    """Start the write of `record`. A later `StoreRecord` of it, or of a successor, reports a failure."""
+    """Start the write of a `StoreRecord` of the same `record`, which follows later and reports its result."""
 
     record: RunRecord
 

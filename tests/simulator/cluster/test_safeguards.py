@@ -221,6 +221,7 @@ async def remove_three_dead_servers_of_five(scenario):
     await scenario.send_request(scenario.checker.submit_run, plan)
     await scenario.call_client("wait_for_run", plan.run_id)
     await scenario.submit_runs(20)
+    await scenario.restart_nodes("server-4", "server-5")  # Each then pulls from every site, which moves its cursors.
     await scenario.keep_running(*SITES, "server-4", "server-5")
     await scenario.change_servers([], ["server-1", "server-2", "server-3"])
     await asyncio.sleep(STEP_SECONDS)
