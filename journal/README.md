@@ -13,7 +13,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Lineages | [Calls, the restricted run and two filters](method-lineages.md), [declarations, local cells and the simulator's genes](lineages-interface.md) |
 | Method, version 1 | [The refinement loop](method-refinement.md), [from pairs to cells](method-finish.md), [confidence](method-confidence.md), [site-only populations](method-site-only.md), [the verdict](method-verdict.md) |
 | Assignment | [The auction](assignment-auction.md), [the scan kernel](assignment-kernel.md), [pruning](assignment-pruning.md), [ties](assignment-ties.md), [a faster lead shard](assignment-speed.md), [int8 products and batches](assignment-int8.md), [the kernel cache](kernel-cache.md) |
-| Speed | [The roofline](speed-roofline.md), [CPU time and memory at the sites](speed-sites.md), [steps and bytes of the rounds](speed-rounds.md), [the precision of their arrays](wire-precision.md), [the cell-level result](speed-cells.md), [admission and order at a site](site-admission.md), [worker processes](site-workers.md), [32 idle cores](speed-32-cores.md), [scans on several shards](speed-fan-out.md), [queues and flushes](speed-queues.md), [the server's work](speed-relay.md), [shared shards, overload and history](server-load.md), [many machines](scale.md), [version 3 on 50 to 500 machines](scale-machines.md), [version 2 against version 1](speed-version-2.md), [version 3 against version 2](speed-version-3.md), [version 4 against version 3](speed-version-4.md) |
+| Speed | [The roofline](speed-roofline.md), [CPU time and memory at the sites](speed-sites.md), [steps and bytes of the rounds](speed-rounds.md), [the precision of their arrays](wire-precision.md), [the cell-level result](speed-cells.md), [admission and order at a site](site-admission.md), [worker processes](site-workers.md), [32 idle cores](speed-32-cores.md), [scans on several shards](speed-fan-out.md), [queues and flushes](speed-queues.md), [the server's work](speed-relay.md), [shared shards, overload and history](server-load.md), [many machines](scale.md), [version 3 on 50 to 500 machines](scale-machines.md), [the burst on 60 machines](burst-on-machines.md), [version 2 against version 1](speed-version-2.md), [version 3 against version 2](speed-version-3.md), [version 4 against version 3](speed-version-4.md) |
 | Protocol | [State machines](protocol-state-machines.md), [who decides the outcome](protocol-outcome.md), [ledger catch-up](ledger-catch-up.md), [one catch-up rule](catch-up-rule.md), [three servers for each run](scale-placement.md), [nodes that hang](protocol-stalls.md) |
 | Custody | [One mirrored store](mirrored-store.md), [damaged and lost datasets](dataset-integrity.md), [removal, withdrawal and backup](erasure.md), [verified backups](backup-verification.md), [a check through the documented commands](user-check.md) |
 | Privacy | [Measuring disclosure](privacy-measurements.md), [columns that describe donors, edits and masks](release-attributes.md) |
