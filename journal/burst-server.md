@@ -67,7 +67,8 @@ In the burst at 2e977bcf, **the process gained 0.15 s**, less than the 0.5 s tha
 The last row also saves the workers 9% of their CPU time. It was not chosen: it doubles their number, at about 100 MiB each, and a single run's result gets one thread.
 
 The server awaits its write between the stages of an outcome again. Without that, seed 996 of the simulator lost an unreported outcome
-at both sites before the server had a copy. That is outside the fault model, but the saving was not measurable.
+at both sites before the server had a copy. That is outside the fault model, but the saving was not measurable. Seed 1303 of the fault check
+also saw a server send an outcome before it had stored it.
 
 ## The busiest site
 
