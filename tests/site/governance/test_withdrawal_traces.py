@@ -181,7 +181,6 @@ def test_files_with_cells_or_donor_ids_are_private(site, cohort):
         assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600}, name
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing deletes the temporary file of a tombstone")
 def test_withdrawal_deletes_the_temporary_file_of_a_killed_one(site, cohort):
     site.prepare_cells("blood", cohort)
     (directory := site.layout.directory / "withdrawn-persons").mkdir(exist_ok=True)

@@ -52,7 +52,9 @@ from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import create_scratch_directory, remove_scratch_directories
 from fedmatch.site.storage.tombstones import (
+    DIRECTORY_NAMES,
     DatasetRemoval,
+    create_tombstone_store,
     read_removed_runs,
     read_tombstones,
     replicate_tombstones,
@@ -117,12 +119,15 @@ def _delete_sharing_records(layout: SiteLayout) -> None:
             (root / "sharing").rmdir()
 
 
-def _delete_temporary_registrations(layout: SiteLayout) -> None:
-    """A killed write leaves a file with the sample sheet. A running one holds the store's lock."""
-    store = create_catalog_store(layout)
-    for path in (path for root in store.roots for path in root.glob(".*.json.*.tmp")):
-        with suppress(BlockingIOError), lock_file(store.lock_path, is_blocking=False):
-            delete_path(path)
+def _delete_temporary_files(layout: SiteLayout) -> None:
+    """A killed write leaves a file with a sample sheet or a donor's id. A running one holds the store's lock."""
+    for store, pattern in (
+        (create_catalog_store(layout), ".*.json.*.tmp"),
+        *((create_tombstone_store(layout, name), ".*.tmp") for name in DIRECTORY_NAMES),
+    ):
+        for path in (path for root in store.roots for path in root.glob(pattern)):
+            with suppress(BlockingIOError), lock_file(store.lock_path, is_blocking=False):
+                delete_path(path)
 
 
 class ResultRedactor:
@@ -302,7 +307,7 @@ def complete_erasures(layout: SiteLayout, report_progress: ReportProgress = lamb
         _delete_removed_datasets,
         delete_unreferenced_cells,
         _delete_sharing_records,
-        _delete_temporary_registrations,
+        _delete_temporary_files,
         remove_scratch_directories,
         replicate_tombstones,
         _delete_withdrawn_partitions,
