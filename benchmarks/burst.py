@@ -49,7 +49,9 @@ from fedmatch.system import count_cores
 from fedmatch.transport.config import NodeConfig
 
 DEFAULT_SEEDS = (10, 14, 7, 28)
-"""Their busiest sites have 17, 17, 20 and 22 of the 40 runs: the median of all draws twice, then p90 and p98."""
+"""The busiest sites of these seeds have 17, 17, 20 and 22 of the 40 runs: the median of all draws twice, then p90 and
+p98.
+"""
 SINGLE_RUN_COUNT = 3
 _ROLES = ("site", "server", "shard")
 

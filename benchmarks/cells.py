@@ -71,7 +71,7 @@ RunStorage.redact_result, withdraw.prepare_successors = time_redaction, lambda *
 main.main()
 """
 OPERATIONS = "filter", "genes", "atlas", "formats", "annotate", "backup"
-"""Besides those with a target: sending labels, the h5ad export, the report and the withdrawal."""
+"""The operations besides those with a target: sending labels, the h5ad export, the report and the withdrawal."""
 
 
 class Table:

@@ -31,7 +31,7 @@ MAX_CERTIFIED_GAP = 1e-3
 class RunResult:
     status: RunStatus
     seconds: float
-    """From the start of the submit to the reply with the terminal state, at the client."""
+    """The time from the start of the submit to the reply with the terminal state, at the client."""
     started_at: float
     """The Unix time of the start of the submit."""
     submit_seconds: float

@@ -24,7 +24,7 @@ from fedmatch.synthetic.writer import write_site
 from fedmatch.system import count_cores
 
 _WARM_UP_CELL_COUNT = 100_000
-"""Enough to compile the kernels of large datasets."""
+"""A cell count that is large enough to compile the kernels of large datasets."""
 
 
 def parse_case(text: str) -> SyntheticSite:

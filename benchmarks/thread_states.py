@@ -23,7 +23,7 @@ class Sample:
 
     unix_time: float
     states: set[str] = field(default_factory=set)
-    """As in proc_pid_stat(5): R is running or runnable, and D is uninterruptible sleep."""
+    """The thread states, as in proc_pid_stat(5): R is running or runnable, and D is uninterruptible sleep."""
     cpu_seconds: float = 0.0
     run_queue_seconds: float = 0.0
     """Like `cpu_seconds`, the sum over the threads since the previous sample."""

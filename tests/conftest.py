@@ -5,7 +5,7 @@ import pytest
 
 SHARED_DATA_DIRECTORY = Path(__file__).absolute().parents[2] / "shared" / "data"
 QUICK_PACKAGES = {"lineages", "links", "numerics", "pki", "protocol", "releases", "results", "storage", "synthetic"}
-"""Their tests start no node."""
+"""The tests of these packages start no node."""
 
 
 @pytest.hookimpl(tryfirst=True)

@@ -21,13 +21,13 @@ MIN_SWAPPED_SHARE = 0.05
 _SAMPLE_SIZE = 500
 _NEIGHBOR_COUNT, _VOTER_COUNT = 15, 5
 Runs = Mapping[tuple[str, str], Mapping[str, RunAxes]]
-"""By the names of the protein and the RNA site, and then by the name of one of them."""
+"""The axes of each run, by the names of the protein and the RNA site, and then by the name of one of them."""
 
 
 class Site(NamedTuple):
     dataset: PreparedDataset
     labels: Array
-    """By cell, in stored order."""
+    """The labels by cell, in stored order."""
 
     def label_metacells(self) -> Array:
         metacells = np.repeat(np.arange(self.dataset.metacell_count), np.diff(self.dataset.metacell_offsets))

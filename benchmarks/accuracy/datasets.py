@@ -25,7 +25,7 @@ class RealDataset(NamedTuple):
     """None if the protein values are already transformed."""
     scored_sides: tuple[Side, ...] = SIDES
     noisy_protein_labels: tuple[str, ...] = ()
-    """Their lineage counts as unknown."""
+    """The lineage of these labels counts as unknown."""
     patient_specific_labels: tuple[str, ...] = ()
     """Populations that differ between patients, which may stay unmatched."""
     donor_sides: tuple[Side, ...] = ()

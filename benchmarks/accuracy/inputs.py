@@ -100,7 +100,7 @@ class Input:
 class PreparedInput(NamedTuple):
     dataset: PreparedDataset
     labels: Array
-    """In stored order."""
+    """The cells' labels in stored order."""
     links: list[tuple[str, str]]
 
 

@@ -17,7 +17,10 @@ class Split(NamedTuple):
     index: int
     site_count: int
     column: str | None = None
-    """Its values, such as donors, are dealt to the sites in turn. With None, each type is divided unevenly instead."""
+    """The column's values, such as donors, are dealt to the sites in turn.
+
+    With None, each type is divided unevenly instead.
+    """
     depth: float | None = None
     """The expected share of the counts that the site keeps. Each feature's share differs."""
     seed: int = 0

@@ -122,7 +122,7 @@ def _replace_text(path, old, new):
 
 
 _RECENT_RESERVATIONS = deque(maxlen=8)
-"""They keep the ports of the most recently extracted archives from the tests of other processes."""
+"""These reservations keep the ports of the most recently extracted archives from the tests of other processes."""
 
 
 def _replace_ports(directory):

@@ -35,7 +35,7 @@ def client(cluster):
 
 @pytest.fixture(scope="module")
 def status(cluster, client):
-    """That of the atlas `immune`, of all four sites."""
+    """The status of the atlas `immune`, of all four sites."""
     run_command("atlas", "submit", "immune", "--label-column", "label", "--cluster", cluster.directory)
     output = run_command("atlas", "wait", "immune", "--cluster", cluster.directory, "--timeout", 240).stdout
     assert "runs: 4 of 4 succeeded" in output

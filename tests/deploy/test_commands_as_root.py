@@ -44,7 +44,7 @@ class Site:
 
 @pytest.fixture
 def site(tmp_path, monkeypatch):
-    """Its mirror is a volume that `mount-points` does not list yet."""
+    """A site whose mirror is a volume that `mount-points` does not list yet."""
     site = Site(extract_archive(tmp_path / "archive", "0.3.0"))
     monkeypatch.setattr(os.path, "ismount", lambda path: os.fsdecode(path) in ("/", str(site.directory / "mirror")))
     monkeypatch.setattr(files, "_NODE_USER_IDS", set())

@@ -25,7 +25,7 @@ _DRAIN_SECONDS = 240.0
 
 
 class _Load(AtlasLoad):
-    """Also exports the map, and makes no request about every second atlas until all its sites export it."""
+    """A load that also exports the map, and makes no request about every second atlas until all its sites export it."""
 
     def __init__(self, *arguments):
         super().__init__(*arguments)

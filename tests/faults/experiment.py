@@ -30,7 +30,7 @@ class Experiment(NamedTuple):
     concurrency: int
     interval_seconds: float
     sample_size: int
-    """Of every second job."""
+    """The sample size of every second job."""
     defects: tuple = ()
     has_releases: bool = True
     isolated_count: int = 0
@@ -38,7 +38,7 @@ class Experiment(NamedTuple):
     held_count: int = 0
     """How many of the first faults, which must be kills and stops, hit a node at a held message of a round."""
     pause_seconds: float = 0.0
-    """Between two runs of each client."""
+    """The pause between two runs of each client."""
 
 
 def run_experiment(experiment, directory):

@@ -13,9 +13,9 @@ from fedmatch.synthetic.writer import write_site
 from tests.faults.researcher import FILTER_VALUES, LABEL_COLUMN, Job
 
 CORRECTION_PREFIX = "corrected:"
-"""Of every label after `correct_labels`."""
+"""The prefix of every label after `correct_labels`."""
 DONOR_PREFIX = "first-donor:"
-"""Of the names of the cells of `FileDataset.donor`."""
+"""The prefix of the names of the cells of `FileDataset.donor`."""
 _CELL_COUNT = 4000
 _EDITED_CELL_COUNT = 20
 _FIRST_SITE_INDEX = 1000
@@ -30,7 +30,7 @@ class FileDataset:
     path: Path
     donor: str
     lineages: str
-    """As for --lineages."""
+    """The lineages, as for --lineages."""
     job: Job
     reference_run_id: str | None = None
 

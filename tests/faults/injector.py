@@ -35,7 +35,7 @@ def _list_kinds(node_faults, scenarios):
 
 
 ALL_FAULTS = _list_kinds(NODE_FAULTS | STORAGE_FAULTS | WORKER_FAULTS, SCENARIOS)
-"""Those that keep the membership, may overlap, and need no volumes."""
+"""The faults that keep the membership, may overlap, and need no volumes."""
 MEMBERSHIP_CHANGES = tuple((kind, "server") for kind in MEMBERSHIP_FAULTS | MEMBERSHIP_SCENARIOS)
 CATCH_UP_KINDS = _list_kinds({}, CATCH_UP_SCENARIOS)
 VOLUME_KINDS = _list_kinds(VOLUME_FAULTS, VOLUME_SCENARIOS)
@@ -50,7 +50,8 @@ STALL_FAULTS = (
     ("out-of-memory", "shard"),
     ("frozen-volume", "site"),
 )
-"""Their checks demand the most when all other nodes are healthy, which is rare among overlapping faults."""
+"""The checks of these faults demand the most when all other nodes are healthy, which is rare among overlapping faults.
+"""
 _MAX_CONCURRENT_FAULTS = 5
 _TARGET_TIMEOUT_SECONDS = 20.0
 _REFERENCE_TIMEOUT_SECONDS = 240.0

@@ -15,11 +15,11 @@ from fedmatch.site.storage.runs import RunStorage
 
 class _FileState(NamedTuple):
     copy_count: int = 0
-    """Of the intact copies."""
+    """The number of the intact copies."""
     version: float = 0.0
     """The `received_at` of a release. An intact copy of an earlier delivery does not hold a correction."""
     path_count: int = 0
-    """Of the existing copies, intact or not."""
+    """The number of the existing copies, intact or not."""
 
 
 def _count_copies(status):

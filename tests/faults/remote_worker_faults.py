@@ -29,7 +29,7 @@ _WITHDRAWN_RUN_COUNT = 3
 
 
 class RecordedWorker:
-    """Its site dials it through a relay."""
+    """A worker that its site dials through a relay."""
 
     def __init__(self, cluster, site, name):
         self.name, self.process, self._reservations = name, None, PortReservations()

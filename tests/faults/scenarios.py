@@ -221,7 +221,7 @@ class ScenarioKind(NamedTuple):
     has_filter: bool = False
     has_labels: bool = False
     timeout_seconds: float = 60.0
-    """For all requests of its researcher."""
+    """The timeout for all requests of its researcher."""
 
 
 BOTH_SIDES = ("rna", "protein")

@@ -29,7 +29,7 @@ OTHER_DIGEST = "0" * 12
 LOST_RELEASE = {"event": "release", "kind": "other", "state": "delivered"}
 PENDING_RELEASE = LOST_RELEASE | {"state": "pending", "text": ""}
 LATE_TIME = 4e9
-"""After every real event."""
+"""A time after every real event."""
 
 
 @pytest.fixture(scope="module")

@@ -57,7 +57,7 @@ class Comparison(NamedTuple):
     """Arrays of cells by pairs."""
 
     similarities: np.ndarray
-    """With the estimate of the cell's length."""
+    """The similarities with the estimate of the cell's length."""
     exact_similarities: np.ndarray
     utilities: np.ndarray
     """A cell chooses the candidate with the largest. They are in units of the cosine."""

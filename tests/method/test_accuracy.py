@@ -36,7 +36,10 @@ def test_site_only_cells_stay_unmatched(site_only_case, site_only_run):
 
 @pytest.fixture(scope="module")
 def unmatched_shares(site_only_case, spec):
-    """Of the site-only and the shared cells, by seed. Populations are judged as a whole, so the first has 3 levels."""
+    """The unmatched shares of the site-only and the shared cells, by seed.
+
+    Populations are judged as a whole, so the first has 3 levels.
+    """
     is_shared, shares = np.isin(*site_only_case.labels), []
     for seed in range(16):
         parameters = msgspec.structs.replace(spec.parameters, seed=seed)

@@ -242,7 +242,7 @@ def test_ambient_transcripts_do_not_stand_for_a_local_tumour(tissues, mixes_line
 
 
 def select_microenvironment(cells):
-    """Its nearly empty barcodes hold the keratins of the removed tumour."""
+    """The selection's nearly empty barcodes hold the keratins of the removed tumour."""
     return remove_epithelium(cells[cells.obs["donor"] == "CID4535"])
 
 

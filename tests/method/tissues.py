@@ -33,7 +33,7 @@ STATED_SCALES = {
 class Tissue(NamedTuple):
     dataset: object
     labels: np.ndarray
-    """In stored order."""
+    """The labels in stored order."""
 
 
 class Tissues:

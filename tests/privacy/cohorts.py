@@ -84,7 +84,7 @@ _LINEAGE_GENES = (
     ("COL1A1", "COL1A2", "DCN", "LUM"),
     ("VWF", "CLDN5", "CDH5", "PLVAP"),
 )
-"""Of each type. Type 0 is epithelial."""
+"""The genes of each type. Type 0 is epithelial."""
 
 
 def create_tumour_cells(seed, clone_count, clonal_genes):

@@ -14,7 +14,7 @@ from tests.privacy.cohorts import (
 )
 
 MAX_CORRELATION = 0.6
-"""That of a donor with the mean of three donors, which the floors permit."""
+"""The correlation of a donor with the mean of three donors, which the floors permit."""
 MIN_CELL_COUNT, MIN_DONOR_COUNT = 10, 3
 AXIS_COUNT = 5
 GENES, LINKED_GENES = COMMON_GENES[:90], MARKER_GENES[:4]

@@ -78,7 +78,7 @@ class Version(NamedTuple):
     """The partner's arrays."""
     partner_labels: set[str]
     level_factors: np.ndarray
-    """Those of `LINKED_GENES`, from the site's secret."""
+    """The level factors of `LINKED_GENES`, from the site's secret."""
 
     def get_means(self):
         return self.rows[:, GENES].X.astype(float)

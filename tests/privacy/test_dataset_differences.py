@@ -10,7 +10,7 @@ from tests.privacy.figures import check_figures, correlate
 from tests.system.commands import wait_until
 
 MAX_MEAN_CORRELATION = 0.6
-"""That of a donor with the mean of three donors, which the floors permit."""
+"""The correlation of a donor with the mean of three donors, which the floors permit."""
 MAX_LOCAL_SHARE = 0.1
 GENES = COMMON_GENES[:98]
 

@@ -16,7 +16,7 @@ from tests.privacy.figures import check_figures, correlate, expect_disclosure
 
 GENES = COMMON_GENES[:98]
 MAX_CORRELATION = 0.6
-"""That of a donor with the mean of three donors, which the floors permit."""
+"""The correlation of a donor with the mean of three donors, which the floors permit."""
 
 
 def prepare_cells(directory, cells, **options):

@@ -48,7 +48,7 @@ class RunChecker:
         self._copied_outcomes = set()
         """Each outcome that a ledger has stored at the stage COPIED or later, and whether it was settled."""
         self._lost_outcomes = set()
-        """Those of `_copied_outcomes` of which, at some time, no ledger had a copy."""
+        """The members of `_copied_outcomes` of which, at some time, no ledger had a copy."""
         self._ledger_loss_count = 0
         self._sites_with_lost_outcome = set()
         self._held_outcomes = {site: set() for site in sites}

@@ -24,7 +24,7 @@ from tests.simulator.node import MemoryLedger, Node
 
 _DISKS = ("data", "mirror")
 _APPLY_PROBABILITY = 0.08
-"""Of applying the log after a request."""
+"""The probability of applying the log after a request."""
 FORBIDDEN_RESEARCHER = "forbidden"
 """No policy ever allows this researcher."""
 _VERIFIER = SimpleNamespace(
@@ -87,7 +87,7 @@ class _SynchronousQueue(RunQueue):
 
 
 class Site(Node):
-    """Its `ledger` has the records that it has committed. They are in its log or in its `index`."""
+    """The site's `ledger` has the records that it has committed. They are in its log or in its `index`."""
 
     def __init__(self, simulation, name, max_open_runs):
         super().__init__(simulation, name)
@@ -111,7 +111,7 @@ class Site(Node):
         self.index, self._log_files = _Index(self), LogSegments(self.layout)
         self._random = Random(f"{simulation.random.getstate()[1][1]} {name}")
         self._damaged_disks = set()
-        """Those that may lack an entry of the log."""
+        """The disks that may lack an entry of the log."""
         self._may_have_lost_records = False
         self._max_open_runs, self._run_id = max_open_runs, None
 

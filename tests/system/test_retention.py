@@ -21,7 +21,7 @@ now = float(sys.argv.pop(1))
 retention.time = types.SimpleNamespace(monotonic=time.monotonic, time=lambda: now)
 main()
 """
-"""Its retention timer has short intervals, and a clock that stands at the first argument."""
+"""A script of a site whose retention timer has short intervals, and a clock that stands at the first argument."""
 
 
 def test_expired_run_is_removed_and_a_later_one_stays(cluster, client, layout, first_run):

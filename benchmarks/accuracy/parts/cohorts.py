@@ -29,7 +29,7 @@ from fedmatch.synthetic.sites import TISSUE_SCENARIOS
 _FILTERED = "with donors, T filters"
 _BIOLOGY_SEEDS = (1, 2, 3, 4, 5)
 _COMPLETE_SCENARIOS = ("imaging", "tumour", "carcinoma")
-"""Both sites have every lineage."""
+"""The scenarios in which both sites have every lineage."""
 _LARGE_TUMOUR = Simulation("tumour", 1_000_000, 3)
 
 

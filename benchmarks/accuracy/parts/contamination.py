@@ -18,7 +18,7 @@ from fedmatch.protocol.spec import PARTNER_SIDES, SIDES
 _TRACE_SHARES = (0.01, 0.03)
 _PARTNER_SHARE = 0.5
 _MIN_CELL_COUNT = 300
-"""Of a removed lineage at the partner, and of the cells that remain."""
+"""The least size of a removed lineage at the partner, and of the cells that remain."""
 _LINEAGE_COUNT = 3
 _GAINS = (0.3, 0.1, 0.03)
 _DECLARATIONS: tuple[Declaration, ...] = ("undeclared", "declared")

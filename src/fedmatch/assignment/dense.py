@@ -31,7 +31,7 @@ from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing
 
 MAX_DENSE_DIMENSION = DIMENSION * (MAX_SHIFT_COUNT // WIDTH)
 MAX_COST = 6000
-"""In magnitude. It keeps every difference of a dot product and a price within int16."""
+"""The largest cost in magnitude. It keeps every difference of a dot product and a price within int16."""
 EPSILON = 8
 _EXCLUDED_PRICE = MAX_DOT + MAX_COST
 

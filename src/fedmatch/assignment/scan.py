@@ -52,7 +52,7 @@ class ScanSettings(NamedTuple):
 
 
 class Candidates(NamedTuple):
-    """By query entry."""
+    """The candidates by query entry."""
 
     targets: Array  # uint32[entry, slot]
     weights: Array  # int16[entry, slot], the score plus the price; 0 in an empty slot.

@@ -25,7 +25,7 @@ class PartnerLabels(NamedTuple):
 
 class Agreement(NamedTuple):
     share: float | None
-    """Of the cells with a label from both. None if there is no such cell."""
+    """The agreeing share of the cells with a label from both. None if there is no such cell."""
     swapped_labels: list[tuple[str, str]]
 
 

@@ -40,7 +40,7 @@ _MAX_REQUEST_COUNT, _MAX_CAUSE_COUNT = 16, 5
 _LOGGER = logging.getLogger(__name__)
 _MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.1, 5.0
 _POLL_FRACTION = 0.03
-"""Of the time waited so far."""
+"""The poll interval as a fraction of the time waited so far."""
 _POLL_SECONDS_PER_RUN = 0.002
 """A status reads every run's record. This keeps the cost of waiting constant for each run."""
 _WARNING_INTERVAL_SECONDS = 15.0

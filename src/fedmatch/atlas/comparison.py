@@ -9,7 +9,10 @@ import pandas as pd
 from fedmatch.atlas.agreement import find_swapped_labels
 
 _MIN_SHARE = 0.02
-"""Of a dataset's shared meta-cells. A rarer label is typically that of a single population, and is in no swap."""
+"""A label's least share of a dataset's shared meta-cells.
+
+A rarer label is typically that of a single population, and is in no swap.
+"""
 
 
 class LabelComparison(NamedTuple):

@@ -7,7 +7,7 @@ import pandas as pd
 from fedmatch.errors import InputError
 
 _PSEUDOCOUNT = 0.01
-"""On the normalised scale. It bounds the ratio of a feature that one of the groups lacks."""
+"""The pseudocount on the normalised scale. It bounds the ratio of a feature that one of the groups lacks."""
 
 
 def _compare_labels(rows: anndata.AnnData, reference: str | None) -> pd.DataFrame:

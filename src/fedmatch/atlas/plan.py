@@ -30,7 +30,7 @@ from fedmatch.protocol.spec import SIDES, Link, Spec
 
 Sign = Callable[[msgspec.Struct], Signed]
 Datasets = Mapping[str, DatasetInfo]
-"""By SITE/DATASET."""
+"""The datasets by SITE/DATASET."""
 
 
 def get_site(dataset: str) -> str:

@@ -8,7 +8,10 @@ from fedmatch.arrays import Array
 from fedmatch.numerics.linear_algebra import sum_rows
 
 _MAX_CELL_WEIGHT = 1.5
-"""Relative to the plain mean of its cluster. It bounds the influence of a donor who has few cells there."""
+"""The largest weight of a cell, relative to the plain mean of its cluster.
+
+It bounds the influence of a donor who has few cells there.
+"""
 
 
 class DonorWeights(NamedTuple):

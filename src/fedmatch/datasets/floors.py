@@ -39,7 +39,7 @@ class LineageFloor(msgspec.Struct, frozen=True):
     """The lineages with cells that have no similar cells of enough other donors."""
 
     mixed: tuple[str, ...] = ()
-    """Those cells are shared without their donors' means. `mixed[i]` is cluster `i` of the noise."""
+    """The lineages whose cells are shared without their donors' means. `mixed[i]` is cluster `i` of the noise."""
     local: tuple[str, ...] = ()
     """No run matches a cell to these lineages."""
 

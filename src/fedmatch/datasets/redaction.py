@@ -60,9 +60,9 @@ class _Redaction:
         self._offsets = np.array(dataset.metacell_offsets, np.int64)
         self._nonempty_offsets = np.minimum(self._offsets, dataset.cell_count - dataset.empty_cell_count)
         self._sums = np.zeros(open_array(dataset, "metacell_components").shape, np.int64)
-        """Of the remaining cells' components, once those have been written."""
+        """The sums of the remaining cells' components, once those have been written."""
         self._name_byte_count = 0
-        """Of the remaining names, once their offsets have been written."""
+        """The size of the remaining names, once their offsets have been written."""
         self._donor_counts = np.zeros(len(dataset.donor_names) + 1, np.int64)
 
     def _average_remaining_cells(self) -> Array:

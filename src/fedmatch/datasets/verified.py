@@ -161,7 +161,10 @@ class ArrayFile:
 
 
 class _LazyDataset(PreparedDataset):
-    """Its array fields are created as `ArrayFile`s. All but `_ROW_ARRAYS` become arrays on their first use."""
+    """The dataset's array fields are created as `ArrayFile`s.
+
+    All but `_ROW_ARRAYS` become arrays on their first use.
+    """
 
     def __getattribute__(self, name: str) -> Any:
         value = super().__getattribute__(name)

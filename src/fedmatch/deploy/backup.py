@@ -150,7 +150,7 @@ def _add_site_files(
     skipped_prefixes += (f"{kinds.LOG.name}/",)
 
     def iterate_paths(root: Path) -> Iterator[str]:
-        """It is lazy, so that the results are listed after the records that report them have been read."""
+        """The iteration is lazy, so that the results are listed after the records that report them have been read."""
         for path in (
             path for path in _list_files(root) if not (path.startswith(skipped_prefixes) or path in omitted_paths)
         ):

@@ -13,7 +13,7 @@ from fedmatch.system import count_cores
 
 class CellSelection(NamedTuple):
     omitted_paths: frozenset[str] = frozenset()
-    """Relative to the data directory and to the mirror."""
+    """The paths relative to the data directory and to the mirror."""
     omitted_sources: tuple[str, ...] = ()
     included_cell_count: int = 0
 

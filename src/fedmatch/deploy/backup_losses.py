@@ -29,7 +29,7 @@ from fedmatch.storage.temporary import create_temporary_directory
 
 _SECRET_MEMBER = "data/secrets/site"
 _UNVERIFIED_LOSS = "some files, perhaps: their verification failed"
-"""It can stand for other files in every backup, so it always counts as a new loss."""
+"""This loss can stand for other files in every backup, so it always counts as a new loss."""
 _PERMANENT_PREFIXES = ("policy.toml", *(f"{kind.name}/" for kind in kinds.KINDS if kind.erasure == "never"))
 
 

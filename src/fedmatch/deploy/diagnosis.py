@@ -64,7 +64,7 @@ class Finding(msgspec.Struct, frozen=True):
 
 
 class _BlockedDiskError(Exception):
-    """It ends the diagnosis, because the later checks would block on the same disk."""
+    """This error ends the diagnosis, because the later checks would block on the same disk."""
 
 
 def _run_check(subject: str, check: Callable[[], str]) -> Finding:

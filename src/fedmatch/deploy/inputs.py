@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 
 _MAX_LISTED_VALUE_COUNT = 40
 _MIN_SITE_CELL_BYTES, _MIN_EXPORT_CELL_BYTES = 300, 190
-"""Of a temporary site with both copies of its cells and dataset, and of an h5ad file."""
+"""The bytes for each cell of a temporary site with both copies of its cells and dataset, and of an h5ad file."""
 
 
 def check_names(

@@ -9,7 +9,9 @@ from fedmatch.errors import UnavailableError
 
 HOST = "127.0.0.1"
 _PORTS = range(20_000, 32_000)
-"""Below Linux's ephemeral ports, so that no outgoing connection takes the port of a server that is restarting."""
+"""These ports are below Linux's ephemeral ports, so that no outgoing connection takes the port of a server that is
+restarting.
+"""
 
 
 class PortReservations:

@@ -19,28 +19,34 @@ from fedmatch.protocol.spec import Side
 
 _MIN_KNOWN_RATIO = 1.2
 _PERMITTED_FACTOR = 0.5
-"""Of the best ratio."""
+"""A fraction of the best ratio."""
 _HIDING_UNKNOWN_SHARE = 0.05
 """From this share on, the unknown meta-cells may hold a lineage that the dataset declares or cannot test."""
 _CONFIRMING_FACTOR, _RARE_SHARE = 0.55, 0.05
 _RARE_CONFIRMING_FACTORS: dict[Side, float] = {"protein": 0.7, "rna": 0.75}
-"""Of the dataset's best ratio, which one population of a lineage must reach. Doublets can imitate a rare lineage."""
+"""The fraction of the dataset's best ratio, which one population of a lineage must reach.
+
+Doublets can imitate a rare lineage.
+"""
 _MAX_DOUBLET_SHARE = 0.035
-"""Of the RNA meta-cells. In real data, doublets imitate an absent lineage in up to 2.9%."""
+"""A share of the RNA meta-cells. In real data, doublets imitate an absent lineage in up to 2.9%."""
 _MAX_OMITTED_SHARE = 0.25
-"""Of the meta-cells that contradict a declaration. Spillover makes up to a fifth contradict a right one."""
+"""The largest share of the meta-cells that contradict a declaration.
+
+Spillover makes up to a fifth contradict a right one.
+"""
 _MAX_CONFIRMED_OMITTED_SHARE = 0.1
 """The same for those of confirmed lineages."""
 _CONFIRMING_RATIOS: dict[Side, float] = {"protein": 4.0, "rna": 3.5}
-"""It suffices for a detected lineage, however bright the others are. The ratio of genes cannot exceed 5.25."""
+"""This ratio suffices for a detected lineage, however bright the others are. The ratio of genes cannot exceed 5.25."""
 _BRIGHT_CONFIRMING_RATIO = 3.0
-"""It suffices for a population with two bright markers, unless the lineage is rare."""
+"""This ratio suffices for a population with two bright markers, unless the lineage is rare."""
 _MIN_EPITHELIAL_FACTOR = 0.4
-"""Of the best ratio in RNA. Ambient transcripts of a tumour give less to cells of other lineages."""
+"""A fraction of the best ratio in RNA. Ambient transcripts of a tumour give less to cells of other lineages."""
 _MAX_COVERED_UNKNOWN_SHARE = 0.25
-"""Above it, the unknown meta-cells may be of any lineage, such as a tumour that has lost its keratins."""
+"""Above this share, the unknown meta-cells may be of any lineage, such as a tumour that has lost its keratins."""
 _MAX_UNKNOWN_SHARES: dict[Side, float] = {"protein": 0.9, "rna": 0.3}
-"""Above it, the tables do not describe the dataset. Spillover leaves most of some images unknown."""
+"""Above this share, the tables do not describe the dataset. Spillover leaves most of some images unknown."""
 
 
 class PopulationCalls(NamedTuple):

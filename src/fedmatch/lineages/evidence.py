@@ -17,7 +17,7 @@ LIKELY_FACTOR = 0.8
 """A lineage with this fraction of a population's best ratio fits about as well."""
 _RATIO_OFFSET = 0.05
 _PANEL_WEIGHT = 0.3
-"""Of the panel's upper quartile in a marker's divisor, so that a marker that no population has stays low."""
+"""The weight of the panel's upper quartile in a marker's divisor, so that a marker that no population has stays low."""
 _SPILLOVER_FACTOR = 5.5
 """The ratio that a lineage needs if its populations have the markers of the largest lineage in full."""
 _CONTRAST_QUANTILE, _CONTRAST_EXPONENT = 0.9, 0.6
@@ -27,10 +27,10 @@ _UNIFORM_FACTOR = 0.25
 """A marker is uniform if every population has at least this fraction of its highest level."""
 _MIN_CONTRADICTING_SHARE = 0.1
 _BRIGHT_LEVEL = 0.5
-"""Of a marker's divisor."""
+"""A fraction of a marker's divisor."""
 _PROGRAM_GENE_COUNT = 3
 _CYTOTOXIC_SHARE = 0.5
-"""Of the T program's level, which is subtracted from the NK program's: cytotoxic T cells express both."""
+"""The share of the T program's level, which is subtracted from the NK program's: cytotoxic T cells express both."""
 _MIN_FOREIGN_GENE_LEVEL = 0.15
 _MAX_AMBIENT_RATIO, _MAX_AMBIENT_GENE_SHARE = 4.0, 0.5
 """Ambient barcodes detect under 0.4 times as many genes as the other lineages, and most epithelia over 0.7."""
@@ -47,7 +47,7 @@ class Evidence(NamedTuple):
     """float32[population, lineage]"""
     is_testable: Array
     is_detected: Array
-    """Among the shared populations."""
+    """Whether each lineage is detected among the shared populations."""
     is_detected_anywhere: Array
     is_covered: Array
     """Whether the dataset has features for nearly every cell of the lineage."""

@@ -11,7 +11,10 @@ LINEAGES = ("T", "NK", "B", "myeloid", "erythroid", "progenitor", "epithelial", 
 ELUSIVE_LINEAGES = ("myeloid", "stromal")
 """No marker is common to all their cells, so the tables miss some of their types, such as pDCs."""
 SOLID_TISSUE_LINEAGES = frozenset({"epithelial", "stromal"})
-"""They indicate an image, whose meta-cells mix lineages. In a suspension, cell-level calls mostly lose rare types."""
+"""These lineages indicate an image, whose meta-cells mix lineages.
+
+In a suspension, cell-level calls mostly lose rare types.
+"""
 UNKNOWN_INDEX = len(LINEAGES)
 CALL_NAMES = (*LINEAGES, "unknown")
 """The name of each value of `metacell_lineages`."""

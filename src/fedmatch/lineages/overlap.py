@@ -19,7 +19,7 @@ class SiteLineages(NamedTuple):
     is_callable: bool
     """Whether the tables recognise enough of the dataset's meta-cells to tell its lineages apart."""
     shares: dict[str, float]
-    """By lineage or "unknown", without zeros."""
+    """The shares by lineage or "unknown", without zeros."""
     unshared: dict[str, float]
     """The part of `shares` that has no lineage at the partner. A declared run leaves it out."""
     inseparable: tuple[str, ...] = ()

@@ -90,7 +90,7 @@ PAN_MARKERS = {
 }
 """The defining markers that nearly every cell of a lineage has. Myeloid and stromal cells have none."""
 _ISOFORM_MARKERS = ("B220",)
-"""Their genes do not identify them."""
+"""The genes of these markers do not identify them."""
 
 
 @cache

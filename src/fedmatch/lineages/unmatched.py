@@ -10,13 +10,16 @@ _MAX_UNMATCHED_SHARE = 0.1
 
 
 class UnmatchedShares(NamedTuple):
-    """Of the meta-cells that a site's filter selects, or of all without a filter. Those of every lineage count."""
+    """Shares of the meta-cells that a site's filter selects, or of all without a filter.
+
+    Those of every lineage count.
+    """
 
     unsupported: float
     excluded: float
-    """Those whose counterpart the partner's filter excludes."""
+    """The share of the meta-cells whose counterpart the partner's filter excludes."""
     left_out: float
-    """Those without a common lineage. `Overlap.describe_exclusions` describes them."""
+    """The share of the meta-cells without a common lineage. `Overlap.describe_exclusions` describes them."""
 
 
 def read_unmatched_shares(reports: Sequence[RoundReport]) -> dict[Side, UnmatchedShares]:

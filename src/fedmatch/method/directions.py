@@ -13,7 +13,8 @@ CHOICE_DIMENSION_COUNT = 24
 DIRECTION_BYTE_COUNT = CHOICE_DIMENSION_COUNT // 4
 _PARTS, _BYTES = np.divmod(np.arange(CHOICE_DIMENSION_COUNT, dtype=np.uint64), DIRECTION_BYTE_COUNT)
 _SHIFTS = 8 * _BYTES + 2 * _PARTS
-"""Of each dimension in a row's bytes as one little-endian integer, which a vector instruction can take apart."""
+"""The shift of each dimension in a row's bytes as one little-endian integer, which a vector instruction can take apart.
+"""
 _MIDDLE = np.float32(2)
 """Four levels divide the range from minus to plus a row's peak evenly."""
 

@@ -52,7 +52,7 @@ class RowCode(NamedTuple):
 
     name: str
     level_count: int
-    """At most 16. An odd count keeps zeros exact."""
+    """The number of levels, at most 16. An odd count keeps zeros exact."""
 
     def count_row_bytes(self, column_count: int) -> int:
         return -(-column_count // 2)

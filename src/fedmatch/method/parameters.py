@@ -12,7 +12,8 @@ class MethodParameters:
     rna_noise_factor: float = 0.72
     """A link whose range over the populations is this many standard deviations of its cells has half the weight."""
     link_exponent: float = 0.6
-    """Below 1, so that intermediate expression counts as present; the modalities saturate differently."""
+    """The exponent is below 1, so that intermediate expression counts as present; the modalities saturate differently.
+    """
     centering: float = 0.92
     """The share of a row's mean over the links that is removed. That mean is mostly cell size and background."""
     first_norm_floor: float = 0.16
@@ -30,30 +31,35 @@ class MethodParameters:
     # Early assignments
     first_link_share: float = 0.82
     last_link_share: float = 0.33
-    """Of a dot product. Links stay in every round, because an embedding fitted to its own matchings drifts."""
+    """The links' share of a dot product.
+
+    Links stay in every round, because an embedding fitted to its own matchings drifts.
+    """
     capacity_penalty: float = 0.04
     """The cost of using a row e times as often. At 0.2, a large population takes over a small neighbour."""
     jitter: float = 0.32
     """Keeps the next PLS from learning the chance agreement of single pairs."""
     local_threshold_weight: float = 0.7
-    """Of a row's best similarity in its threshold, so that populations with weak links keep their pairs."""
+    """The weight of a row's best similarity in its threshold, so that populations with weak links keep their pairs."""
 
     # PLS
     ridge: float = 0.08
-    """Relative to the mean variance; it bounds the gain of directions that few pivots determine."""
+    """The ridge relative to the mean variance; it bounds the gain of directions that few pivots determine."""
     weight_pole: float = 1.02
     weight_exponent: float = 0.63
     """A component of correlation r weighs `(r / (pole - r)) ** exponent`, a bounded signal-to-noise ratio."""
 
     # Cells
     metacell_weight: float = 0.3
-    """Of its meta-cell's scores in a cell's coordinates; it averages out part of the cell's noise."""
+    """The weight of its meta-cell's scores in a cell's coordinates; it averages out part of the cell's noise."""
     compactness_exponent: float = 1.9
     """A partner's similarity is scaled by this power of its compactness, so that cells avoid mixed meta-cells."""
     vote_sharpness: float = 1.2
     """Divided by the site's mean distance to the partner's populations: the noisier, the more abundance counts."""
     vote_link_weight: float = 0.24
-    """Of the populations' link similarity in a vote; the embedding is arbitrary for populations without pivots."""
+    """The weight of the populations' link similarity in a vote; the embedding is arbitrary for populations without
+    pivots.
+    """
     lineage_similarity: float = 0.62
     lineage_width: float = 0.12
     """Populations above this cosine share their votes. Between subtypes, abundance misleads under a shift."""
@@ -61,9 +67,10 @@ class MethodParameters:
     vote_floor: float = 0.12
     """A pair gains `weight * log(vote + floor)`. The floor lets a cell differ from the rest of its meta-cell."""
     lineage_size_exponent: float = 0.4
-    """Of the number of populations that share a vote, by which it is divided; it protects rare lineages."""
+    """The exponent of the number of populations that share a vote, by which it is divided; it protects rare lineages.
+    """
     link_weight: float = 0.2
-    """Of the populations' link similarity in a cell's choice."""
+    """The weight of the populations' link similarity in a cell's choice."""
     score_intercept: float = -3.72
     score_similarity_slope: float = 3.0
     score_neighbor_slope: float = 1.55
@@ -82,7 +89,10 @@ class MethodParameters:
     trace_share_ratio: float = 0.43
     """A lineage that is called for this fraction of its share at the partner is dim, and not a trace."""
     max_missing_lymphocyte_share: float = 0.3
-    """Of an image's meta-cells. With a third of missing T cells, over a quarter of the RNA got wrong partners."""
+    """A share of an image's meta-cells.
+
+    With a third of missing T cells, over a quarter of the RNA got wrong partners.
+    """
     max_unchecked_share: float = 0.35
     """An undeclared run is inconclusive if more of a site's meta-cells are unknown. Real images have up to 0.25."""
     max_unconfirmed_share: float = 0.25
@@ -90,23 +100,32 @@ class MethodParameters:
     confirming_share_ratio: float = 0.6
     """A lineage with weak evidence still counts as confirmed if it has this fraction of its share at the partner."""
     min_metacell_count: int = 20
-    """Of the common lineages, at each site; as many as the smallest dataset has."""
+    """The fewest meta-cells of the common lineages, at each site; as many as the smallest dataset has."""
     lineage_share: float = 0.25
-    """Of the permitted lineages in an early dot product."""
+    """The share of the permitted lineages in an early dot product."""
     lineage_conflict_penalty: float = 0.5
     """A cell's bias for a population of the partner falls by this times its share of conflicting lineages."""
 
     # Support and verdict
     max_p_value: float = 0.0075
-    """Also the chance that unrelated links pass. It is below 1 in 100 by more than the error of its estimate."""
+    """The limit is also the chance that unrelated links pass.
+
+    It is below 1 in 100 by more than the error of its estimate.
+    """
     min_structure: float = 3.6
     """Refuses over 9 in 10 structureless datasets that pass by their links' ranges. Real datasets have 6 or more."""
     min_unchecked_structure: float = 5
-    """For a run whose lineage check cannot run, so that only the links show a missing type."""
+    """The least structure for a run whose lineage check cannot run, so that only the links show a missing type."""
     typical_similarity: float = 0.7
-    """Of the signatures of good partners. Support is relative to a mean of this and the run's own level."""
+    """The similarity of the signatures of good partners.
+
+    Support is relative to a mean of this and the run's own level.
+    """
     level_weight: float = 0.75
-    """Of the run's level in that geometric mean. At 1, two sites without any common lineage would have full support."""
+    """The weight of the run's level in that geometric mean.
+
+    At 1, two sites without any common lineage would have full support.
+    """
     signature_width: float = 0.25
     """Populations with signatures this close share their evidence, so that a lineage is judged as a whole."""
     abundance_weight: float = 0.2

@@ -26,7 +26,7 @@ class Populations(NamedTuple):
     """One site's populations, a row for each."""
 
     shares: Array
-    """Of the site's shared meta-cells."""
+    """Each population's share of the site's shared meta-cells."""
     links: Array
     """Standardised on the last pairs."""
     signatures: Array

@@ -15,13 +15,13 @@ from fedmatch.numerics.structure import find_structure
 from fedmatch.numerics.vectors import average_columns, transform_rows
 
 _OWN_WEIGHT = 0.9
-"""Of a meta-cell itself when it is smoothed on the graph. More smoothing merges subtypes."""
+"""The weight of a meta-cell itself when it is smoothed on the graph. More smoothing merges subtypes."""
 _REGRESSION_WEIGHT = 0.48
-"""Of a feature's regression on the components, which removes noise that the graph keeps."""
+"""The weight of a feature's regression on the components, which removes noise that the graph keeps."""
 _REGRESSION_RIDGE = 0.1
-"""Relative to the mean variance; it bounds the gain of components that are noise."""
+"""The ridge relative to the mean variance; it bounds the gain of components that are noise."""
 _NEIGHBOR_VARIANCE_WEIGHT = 0.25
-"""Of the neighbours' mean in a meta-cell's variance, which is noisy for ten cells."""
+"""The weight of the neighbours' mean in a meta-cell's variance, which is noisy for ten cells."""
 _OUTLIER_COUNT = 2
 _METACELLS_PER_OUTLIER = 1000
 _FEATURES_PER_CHUNK = 32

@@ -32,7 +32,7 @@ class Credentials:
         self._file_versions = list(map(_get_file_version, self._paths))
         self._reload_lock = threading.Lock()
         self._revocation_timestamps: dict[int, float] = {}
-        """By serial prefix."""
+        """The revocation times by serial prefix."""
         self.revocation_lists: tuple[bytes, ...] = ()
         """Lists in DER format that together have all these revocations, for the node's peers."""
         self.revocation_digest = ""

@@ -97,7 +97,7 @@ class ListRuns(Message, frozen=True):
     include_unfinished: bool = False
     """Whether to add the older runs that have not ended."""
     allow_partial: bool = True
-    """As in `GetStatus`."""
+    """The field of the same name in `GetStatus`."""
     needs_sites: bool = True
     """Whether the server first pulls its sites. That is unnecessary if all servers answer and have caught up."""
     run_id_prefix: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{0,64}\Z")] = ""
@@ -137,13 +137,13 @@ class RunStatus(msgspec.Struct, frozen=True):
     """Set if the researcher or a site has removed the run, or a site has withdrawn a donor from its dataset."""
     protein_dataset: str | None = None
     rna_dataset: str | None = None
-    """See `RunRequest.get_dataset_name`."""
+    """The name of the RNA dataset; see `RunRequest.get_dataset_name`."""
     common_lineages: tuple[str, ...] | None = None
     unmatched_lineages: tuple[str, ...] = ()
     unmatched_populations: tuple[str, ...] = ()
     name: str | None = None
     filters: tuple[str, ...] = ()
-    """Such as "rna cell_type=B,T" or "protein region zone=margin"."""
+    """Descriptions such as "rna cell_type=B,T" or "protein region zone=margin"."""
     has_unmatched_selection: bool = False
     """Whether over a tenth of the meta-cells that a filter selects stay unmatched."""
 
@@ -171,7 +171,7 @@ class StatusReply(RunStatus, frozen=True):
     levels: dict[str, Level] = {}
     """The level of each node whose record the status includes."""
     missing_pulls: dict[str, tuple[str, ...]] = {}
-    """For each of them at `Level.NONE`, the peers that it has not pulled."""
+    """For each node at `Level.NONE`, the peers that it has not pulled."""
     copy_sites: frozenset[str] | None = None
     """The sites that are known to have stored the reported progress. Release 0.4.0 sends none."""
     holders: frozenset[str] = frozenset()
@@ -203,7 +203,7 @@ class RunList(msgspec.Struct, frozen=True):
     covered_partners: dict[str, frozenset[str]] = {}
     """For each current site, the other sites for whose runs it and the server are at level 2."""
     servers: frozenset[str] = frozenset()
-    """Those of the server's placement. A client's node.toml may have others."""
+    """The servers of the server's placement. A client's node.toml may have others."""
     retired_sites: frozenset[str] = frozenset()
     transitive_sites: frozenset[str] = msgspec.field(default=frozenset(), name="retired_partners")
     """The server is at level 2 for the runs between these sites. Release 0.4.0 sends them only with a retired site."""
@@ -242,7 +242,7 @@ class SiteInfo(msgspec.Struct, frozen=True):
     name: str
     is_connected: bool
     datasets: tuple[DatasetInfo, ...]
-    """Those for which the site's policy lists the researcher who asks."""
+    """The datasets for which the site's policy lists the researcher who asks."""
     is_researcher_listed: bool = True
     catch_up_reason: str | None = None
     """Why the connected site would refuse the steps of some runs."""
@@ -252,7 +252,7 @@ class SiteInfo(msgspec.Struct, frozen=True):
     worker_counts: tuple[int, int] = (0, 0)
     """The connected site's ready workers, and all that it expects."""
     epoch: str = ""
-    """That of the connected site's status, for the nonce of a new run."""
+    """The epoch of the connected site's status, for the nonce of a new run."""
 
     @property
     def is_serving(self) -> bool:
@@ -313,7 +313,7 @@ class MembershipView(msgspec.Struct, frozen=True):
 
     membership: Membership
     configured_servers: frozenset[str]
-    """Those in the sites' node.toml."""
+    """The servers in the sites' node.toml."""
     outdated_sites: tuple[str, ...] = ()
     """Constant. The command of release 0.4.0 requires the field."""
 

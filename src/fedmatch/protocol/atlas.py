@@ -89,7 +89,7 @@ class AtlasHeader(msgspec.Struct, frozen=True, tag="atlas"):
 
 class AtlasAlignment(msgspec.Struct, frozen=True):
     digest: Digest
-    """That of all datasets' alignments. Sites with the same one have the same axes."""
+    """The digest of all datasets' alignments. Sites with the same one have the same axes."""
     datasets: dict[str, bytes]
     """By dataset name, the arrays of `atlas.alignment.schema`."""
 
@@ -290,7 +290,7 @@ def group_site_runs(runs: Iterable[AtlasRun]) -> dict[str, list[AtlasRun]]:
 
 
 def compute_run_digest(runs: Iterable[AtlasRun]) -> str:
-    """It covers the signed bytes only, so that a further field of `AtlasRun` changes no stored header."""
+    """The digest covers the signed bytes only, so that a further field of `AtlasRun` changes no stored header."""
     statements = [
         [(item.body, item.certificate, item.signature) for item in (run.signed_request, *run.signed_releases)]
         for run in runs

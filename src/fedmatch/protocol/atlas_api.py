@@ -94,7 +94,7 @@ class AtlasView(msgspec.Struct, frozen=True):
     """The versions that have not been removed, and the newest one, in ascending order."""
     status: AtlasStatus
     marks: frozenset[AtlasMark]
-    """Those of the newest version, like the next field."""
+    """The marks of the newest version, like the next field."""
     copy_sites: frozenset[str]
     """The sites that have stored their part of the server's record."""
 
@@ -112,7 +112,7 @@ class AtlasList(msgspec.Struct, frozen=True):
 
 class AtlasStored(msgspec.Struct, frozen=True):
     copy_sites: dict[AtlasKey, frozenset[str]]
-    """For each record of the request, as in `AtlasView`."""
+    """For each record of the request, the sites that hold a copy, as in `AtlasView`."""
     retired_sites: frozenset[str]
 
 

@@ -35,7 +35,8 @@ RECORD_PATH = "/v1/record"
 WITHDRAWALS_PATH = "/v1/withdrawals"
 MAX_WITHDRAWAL_COUNT = 100_000
 MAX_WITHDRAWALS_BYTES = 3 * 140 * MAX_WITHDRAWAL_COUNT
-"""Of a `Withdrawals`, which has three collections whose encoded elements are smaller than 140 bytes."""
+"""The largest size of a `Withdrawals`, which has three collections whose encoded elements are smaller than 140 bytes.
+"""
 
 
 class NodeVersion(msgspec.Struct, frozen=True, order=True):
@@ -74,9 +75,9 @@ class Level(enum.IntEnum):
 
     NONE = 0
     DIRECT = 1
-    """It has pulled all its peers: a site the run's servers, and a server both sites."""
+    """The node has pulled all its peers: a site the run's servers, and a server both sites."""
     TRANSITIVE = 2
-    """It has pulled them after they had reached `DIRECT`."""
+    """The node has pulled its peers after they had reached `DIRECT`."""
 
 
 class Position(msgspec.Struct, frozen=True):
@@ -113,7 +114,7 @@ class Open(Message, frozen=True):
     starts_first_round: bool = False
     """Whether the reply should carry step 0 of round 0, if the site allows the run and has not computed for it."""
     partner_serial_number: _SerialNumber | None = None
-    """In hexadecimal, of the partner's certificate, which this site may have revoked."""
+    """The hexadecimal serial number of the partner's certificate, which this site may have revoked."""
 
 
 class StepOutput(Message, frozen=True):
@@ -129,7 +130,7 @@ class Opened(Message, frozen=True):
     rejection: Rejected | None = msgspec.field(name="objection")
     """Why the site cannot compute for this run now. It can still take part in settling the outcome."""
     link_levels: dict[Name, Level] = {}
-    """As in `Merged`."""
+    """The field of the same name in `Merged`."""
     next_output: StepOutput | None = None
     """Step 0 of round 0, which the server passes on only if both sites allow the run."""
 
@@ -152,7 +153,7 @@ class Accept(Message, frozen=True):
 
     position: Position
     commits: Annotated[tuple[Commit, ...], msgspec.Meta(max_length=MAX_ROUND_COUNT)]
-    """Those of the rounds directly before this one that the site may lack: usually one."""
+    """The commits of the rounds directly before this one that the site may lack: usually one."""
     assignment: bytes
     partner_summary_digest: Digest
     partner_assignment_digest: Digest
@@ -239,7 +240,7 @@ class AtlasDigests(Message, frozen=True):
     digests: dict[AtlasKey, Digest]
     """The `AtlasRecord.digest` of each version that the site holds."""
     pulled_servers: frozenset[str]
-    """Those whose parts the site's process has stored under the request's `placement`."""
+    """The servers whose parts the site's process has stored under the request's `placement`."""
 
 
 class MergeAtlas(Message, frozen=True):
@@ -265,7 +266,10 @@ class AtlasReport(Message, frozen=True):
 
 
 class RequestAlignment(Message, frozen=True):
-    """From a site whose runs have succeeded to one of the atlas's servers. Repeated until it has its alignment."""
+    """A request from a site whose runs have succeeded to one of the atlas's servers.
+
+    Repeated until it has its alignment.
+    """
 
     key: AtlasKey
 
@@ -286,7 +290,7 @@ class ComputeAtlasSummary(Message, frozen=True):
 class AtlasSummary(Message, frozen=True):
     arrays: bytes
     alignment_digest: Digest | None
-    """That of the alignment which the site holds already."""
+    """The digest of the alignment which the site holds already."""
 
 
 class ComputePopulations(Message, frozen=True):
@@ -302,7 +306,7 @@ class Populations(Message, frozen=True):
 
 
 class RelayRelease(Message, frozen=True):
-    """From the receiver of a release to one of the run's servers. Repeated until the release is delivered."""
+    """A request from the receiver of a release to one of the run's servers. Repeated until the release is delivered."""
 
     signed_release: Signed
 
@@ -343,13 +347,13 @@ class Page(Message, frozen=True):
     known_sites: frozenset[str] = frozenset()
     """Every site of which the sender has heard."""
     partners: frozenset[str] | None = None
-    """From a site: those for whose runs it is at level 2."""
+    """From a site: the partners for whose runs it is at level 2."""
     has_all_records: bool = True
     """False from a site that has yet to offer the records which a change of servers has moved."""
     catalog_version: int = 0
-    """From a server: that of the site's catalog which it holds."""
+    """From a server: the version of the site's catalog which it holds."""
     typed_records: Annotated[tuple[TypedRecord, ...], msgspec.Meta(max_length=PAGE_RECORD_COUNT)] = ()
-    """Between servers. A site exchanges its own with `Withdrawals`."""
+    """The typed records, which pass only between servers. A site exchanges its own with `Withdrawals`."""
 
 
 class Membership(Message, frozen=True):
@@ -360,7 +364,7 @@ class Membership(Message, frozen=True):
     previous_servers: dict[Name, str] = {}
     """Set while records move from these servers to `servers`."""
     lost_servers: tuple[Name, ...] = ()
-    """Those of `previous_servers` that leave without handing over their records."""
+    """The members of `previous_servers` that leave without handing over their records."""
     signature: bytes = b""
 
     def encode_body(self) -> bytes:
@@ -465,7 +469,10 @@ class SiteStatus(Message, frozen=True):
     atlas_digest: str = ""
     """Changes with the site's `AtlasDigests`. Empty if it holds no atlas."""
     slow_servers: tuple[Name, ...] = ()
-    """Those of `servers` that have reported `is_slow` or seem to hang. They count as having declined every run."""
+    """The members of `servers` that have reported `is_slow` or seem to hang.
+
+    They count as having declined every run.
+    """
     epoch: Annotated[str, msgspec.Meta(max_length=64)] = ""
     """Random, and new whenever the site may have lost a write."""
     worker_counts: tuple[int, int] = (0, 0)
@@ -473,7 +480,10 @@ class SiteStatus(Message, frozen=True):
 
 
 class StartFailure(Message, frozen=True):
-    """Instead of a status, from a site that cannot open its storage. Protocol version 5 adds it."""
+    """A message that is sent instead of a status, from a site that cannot open its storage.
+
+    Protocol version 5 adds it.
+    """
 
     reason: Annotated[str, msgspec.Meta(max_length=1000)]
 
@@ -490,7 +500,8 @@ class ServerStatus(Message, frozen=True):
     membership_version: int | None = None
     """None in a status to a shard that precedes the server's first scheduling pass."""
     has_other_shard: bool = False
-    """In the first status to a shard: whether the server has a working one already, and so needs no loan."""
+    """In the first status to a shard: whether the server has a working one already, and so needs no reassigned shard.
+    """
     is_slow: bool = False
     """To a site: whether the server's ledger is slow, so that another one should drive the runs."""
 
@@ -543,7 +554,7 @@ def create_solved(request: Solve, assignments: dict[Side, bytes], report: RoundR
 
 class Align(Message, frozen=True):
     summaries: dict[str, bytes]
-    """By SITE/DATASET."""
+    """The summaries by SITE/DATASET."""
     pairs: tuple[tuple[str, str], ...]
     timeout_seconds: float
 

@@ -31,7 +31,7 @@ RunId = Annotated[str, msgspec.Meta(pattern=RUN_ID_PATTERN)]
 Digest = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 Name = Annotated[str, msgspec.Meta(pattern=r"\A[a-z0-9][a-z0-9-]{0,62}\Z")]
 RUN_NAME_PATTERN = r"\A(?![0-9a-f]{8,}\Z)[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z"
-"""It excludes whatever could be a run id or its prefix."""
+"""The pattern excludes whatever could be a run id or its prefix."""
 RunName = Annotated[str, msgspec.Meta(pattern=RUN_NAME_PATTERN)]
 TerminalState = Literal["succeeded", "failed", "refused", "cancelled"]
 
@@ -111,7 +111,7 @@ class Delivery(msgspec.Struct, frozen=True, order=True, gc=False, omit_defaults=
     receiver: Side
     kind: Annotated[str, msgspec.Meta(max_length=64)]
     digest: Digest
-    """That of the request."""
+    """The digest of the request."""
     received_at: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     """Identifies the content: the receiver raises it whenever that changes. Release 0.2.0 stored none."""
 

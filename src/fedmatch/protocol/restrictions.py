@@ -15,7 +15,7 @@ _MAX_NUMBER = 2**63 - 1
 class WithdrawalKey(msgspec.Struct, frozen=True, order=True, array_like=True):
     dataset_digest: Digest
     token: Digest
-    """As in `SiteNotice`."""
+    """The field of the same name in `SiteNotice`."""
 
 
 class _Restriction(msgspec.Struct, frozen=True, tag=True, array_like=True):

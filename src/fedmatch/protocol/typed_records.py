@@ -10,7 +10,7 @@ from fedmatch.protocol.restrictions import Restriction, WithdrawalKey
 
 
 class _SiteRecord(Record, frozen=True):
-    """Its `key` starts with `site` and a slash."""
+    """A record whose `key` starts with `site` and a slash."""
 
     site: Name
 

@@ -23,7 +23,10 @@ _VOTER_FRACTION = 0.8
 _MAX_FREQUENCY_RATIO = 3
 """One donor has at most twice the other donors' cells in a meta-cell, so it cannot suppress their common label."""
 _MAX_TESTED_SHARE = 0.9
-"""Of one donor in a value's cells. At the floor's limit of a half, noisy attributes of four donors escape the tests."""
+"""The largest tested share of one donor in a value's cells.
+
+At the floor's limit of a half, noisy attributes of four donors escape the tests.
+"""
 
 
 class Voters(NamedTuple):

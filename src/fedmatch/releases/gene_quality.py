@@ -48,7 +48,7 @@ class SharedPopulations(NamedTuple):
     """The population of each shared meta-cell."""
     metacell_sizes: Array
     sizes: Array
-    """Both count cells."""
+    """`metacell_sizes` and `sizes` count cells."""
     metacell_counts: Array
     contributor_count: int
     """The cells that enter the means. Those outside a sample do not."""

@@ -79,7 +79,7 @@ class CellChunk(Protocol):
 
     @property
     def rows(self) -> Array:
-        """In the export."""
+        """The cells' rows in the export."""
 
     @property
     def pairs(self) -> Array: ...
@@ -135,12 +135,12 @@ class ReleasedFields:
     selection: FeatureSelection = NO_SELECTION
     """What the export asks for."""
     labels: dict[str, LabelField] = field(default_factory=dict)
-    """By the sender's column, newest first."""
+    """The label fields by the sender's column, newest first."""
     imputers: list[Imputer] = field(default_factory=list)
     gene_qualities: dict[str, GeneQuality] = field(default_factory=dict)
-    """By the name of the imputed column."""
+    """The qualities by the name of the imputed column."""
     profile_qualities: dict[str, GeneQuality] = field(default_factory=dict)
-    """By the name of each gene or marker with a profile, whether it is selected or not."""
+    """The qualities by the name of each gene or marker with a profile, whether it is selected or not."""
     missing_set_members: dict[str, list[str]] = field(default_factory=dict)
     """By the column of each gene set, its genes without a profile."""
 

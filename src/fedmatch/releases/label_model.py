@@ -18,9 +18,9 @@ from fedmatch.releases.interfaces import CellChunk, ReceiverCells
 
 _SAMPLE_SIZE = 8000
 _PENALTY = 0.002
-"""On the squared coefficients, for features of unit length and a loss whose weights sum to 1."""
+"""The penalty on the squared coefficients, for features of unit length and a loss whose weights sum to 1."""
 _ITERATION_COUNT, _MOMENTUM = 60, 0.9
-"""Of Nesterov's method. Its step is 1, because the loss's curvature is about that at most."""
+"""The parameters of Nesterov's method. Its step is 1, because the loss's curvature is about that at most."""
 _TILE_SIZE = 128
 
 

@@ -57,7 +57,7 @@ _SITE_CHANGES = (
 _PAGE_ROW_COUNT = 4000
 """Bounds the time for which a page holds the lock if few of the rows are selected."""
 _PAGE_BYTES = 16 << 20
-"""Of typed records. That of an atlas can take several megabytes."""
+"""The size of a page of typed records. The record of an atlas can take several megabytes."""
 _RETRY_SECONDS = 0.5
 _DATABASE_ERRORS = sqlite3.Error, OSError, UnicodeDecodeError, CorruptionError
 _Result = TypeVar("_Result")

@@ -91,7 +91,10 @@ _ZLIB_BYTE = 0x78
 """The first byte of a zlib stream. That of a MessagePack map is 0x80 or higher."""
 _MAX_RECENT_RECORD_COUNT = 256
 _recent_records: dict[int, tuple[bytes, RunRecord]] = {}
-"""By checksum. Every round reads the record that the previous one has written, at a site three times."""
+"""The decoded records by checksum.
+
+Every round reads the record that the previous one has written, at a site three times.
+"""
 
 
 class CorruptionError(Exception):

@@ -44,7 +44,7 @@ class SiteCopies:
 
     def __init__(self) -> None:
         self.cursors: dict[str, Cursor] = {}
-        """That of each site's last pull. The site has stored every change up to it."""
+        """The cursor of each site's last pull. The site has stored every change up to it."""
         self._progress = OrderedDict[tuple[str, str], Progress]()
 
     def add_copy(self, site: str, run_id: str, progress: Progress) -> None:

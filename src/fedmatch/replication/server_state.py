@@ -37,7 +37,7 @@ class ServerCatchUp:
         self.retired_sites = frozenset(retired_sites)
         self._configured_sites = self.retired_sites.union(sites)
         self.seen_sites: frozenset[str] = frozenset()
-        """Those that have connected to any server, as far as this one or its sites have heard."""
+        """The sites that have connected to any server, as far as this one or its sites have heard."""
         self.epoch = uuid.uuid4().hex
         """Changes whenever this server may have lost a write."""
         self._withdrawal_sites: set[str] = set()

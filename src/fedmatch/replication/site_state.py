@@ -36,7 +36,7 @@ class _Pulls:
 
     @property
     def servers(self) -> frozenset[str]:
-        """Those that the site has pulled, or need not pull."""
+        """The servers that the site has pulled, or need not pull."""
         return self.placement.live_servers if self.was_at_level_1 else self.history.peers
 
     def follow_placement(self, placement: Placement) -> "_Pulls":

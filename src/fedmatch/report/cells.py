@@ -33,9 +33,9 @@ class SiteCells(NamedTuple):
     """Why `field_columns` may be incomplete."""
     side: Side = "protein"
     warnings: tuple[str, ...] = ()
-    """Those of the site's export that the run record does not hold."""
+    """The warnings of the site's export that the run record does not hold."""
     imputed_genes: pd.DataFrame | None = None
-    """As in the export."""
+    """The table of imputed genes, as in the export."""
     cell_counts: Array | None = None
     """The size of each group, whose match_score is a mean."""
 
@@ -52,7 +52,7 @@ class Population(msgspec.Struct, frozen=True):
     propagated_count: int
     unmatched_count: int
     mean_score: float | None
-    """Over the matched cells; None if there are none."""
+    """The mean over the matched cells; None if there are none."""
     top_label: str | None = None
     """In a population of the source file, the most frequent transferred label."""
     top_label_count: int = 0

@@ -31,7 +31,7 @@ class Site(msgspec.Struct, frozen=True):
     """Whether all, some or none of the servers that answer are connected to the site."""
     datasets: list[Dataset]
     worker_counts: tuple[int, int] = (0, 0)
-    """Its ready workers, and all that it expects."""
+    """The site's ready workers, and all that it expects."""
     is_researcher_listed: bool = True
 
 

@@ -62,7 +62,7 @@ class LineageShare(msgspec.Struct, frozen=True):
     side: Side
     lineage: str
     share: float
-    """Of that side's shared meta-cells."""
+    """The lineage's share of that side's shared meta-cells."""
     unshared_fraction: float
     """The fraction of this lineage's meta-cells that have no lineage in common with the partner."""
 
@@ -77,7 +77,7 @@ class RunSummary(msgspec.Struct, frozen=True):
     reason: str | None
     warning: str | None
     notice: str | None
-    """That a site has removed the run, or withdrawn a donor from its dataset."""
+    """A notice that a site has removed the run, or withdrawn a donor from its dataset."""
     waiting_for: tuple[str, ...]
     is_cancel_requested: bool
     is_removed: bool
@@ -101,7 +101,7 @@ class RunSummary(msgspec.Struct, frozen=True):
     coverage: list[MetacellCoverage]
     """Empty unless the run succeeded."""
     populations: list[PopulationSupport]
-    """By side and ascending support. Empty until the last round is committed."""
+    """The populations by side and ascending support. Empty until the last round is committed."""
     lineages: list[LineageShare]
     common_lineages: tuple[str, ...] | None
     unmatched_lineages: tuple[str, ...]

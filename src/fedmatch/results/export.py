@@ -38,7 +38,7 @@ _WARNING = "inconclusive quality check"
 _NAMES_PER_WRITE = 2**14
 _VALUE_BYTES = np.dtype(np.float32).itemsize
 _MAX_BATCH_BYTES = 2**26
-"""Of the imputed values in the rows of a table that are written at once."""
+"""The largest size of the imputed values in the rows of a table that are written at once."""
 
 
 def _set_encoding(node: h5py.HLObject, encoding_type: str, version: str = "0.2.0") -> Any:
@@ -174,7 +174,7 @@ class _Format(NamedTuple):
     write_file: Callable[[ExportFields, Iterator[Block], Path], None]
     has_embedding: bool
     name_bytes: int
-    """For each cell, besides the text of its name."""
+    """The bytes for each cell, besides the text of its name."""
     value_bytes: int
     """Typical of a column."""
 

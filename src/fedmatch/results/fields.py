@@ -30,7 +30,7 @@ from fedmatch.storage.limits import check_memory
 SITE_WARNING_KEYS = "filter_warning", "gene_warning", "gene_set_warning"
 """The warnings in `uns["match"]` that the run's record does not hold."""
 _MAX_UNMATCHED_SHARE = 0.25
-"""Of the cells that a filter selects. A larger share causes a warning."""
+"""A share of the cells that a filter selects. A larger share causes a warning."""
 _BASE_BYTES, _CELL_BYTES = 600 * 10**6, 12
 """The memory of an export."""
 

@@ -30,7 +30,7 @@ _BATCH_NAME_PATTERN = f"(?s)^(?P<prefix>{format_name_prefix(0).replace('0', '[0-
 class ResultSource(Protocol):
     row_count: int
     descriptions: Mapping[str, Mapping[str, Any]]
-    """Its entries of `uns`: `match` if it has the fields of a run, and `atlas` if it has those of an atlas."""
+    """The result's entries of `uns`: `match` if it has the fields of a run, and `atlas` if it has those of an atlas."""
 
     def read_names(self, rows: slice) -> pa.Array: ...
     def load_rows(self, cell_names: pd.Index, rows: Array | None) -> anndata.AnnData:

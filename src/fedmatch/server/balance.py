@@ -18,7 +18,7 @@ from fedmatch.server.sites import SiteRegistry
 _LENDING_INTERVAL_SECONDS = 1.0
 _MAX_EXACT_COUNT = 64
 _COUNT_DELAY_SECONDS = 0.001
-"""For each run; about fifty times the cost of counting it."""
+"""The delay for each run; about fifty times the cost of counting it."""
 
 
 class Balancer:
@@ -28,7 +28,7 @@ class Balancer:
         """The assigned runs that are still on their way to the ledger."""
         self._counts, self._count_time = Counter[str | None](), 0.0
         self._unready_counts: dict[str, int] = {}
-        """For how many lending intervals each server has seemed to have no shard."""
+        """For how many reassignment intervals each server has seemed to have no shard."""
         self._next_lending_time = 0.0
 
     def count_owned_runs(self) -> Counter[str | None]:

@@ -12,7 +12,7 @@ from fedmatch.storage.timer import OperationTimer
 from fedmatch.transport.events import wait_for_event
 
 _BLOCKED_SECONDS = 2.5
-"""Below a client's timeout, so that the client gets the cause and tries the next server."""
+"""This timeout is below a client's timeout, so that the client gets the cause and tries the next server."""
 _SLOW_SECONDS = 0.4
 """With writes that take this long, a run would last several times longer than at another server."""
 _SLOW_HOLD_SECONDS = 10.0

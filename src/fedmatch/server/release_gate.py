@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager, suppress
 _MAX_REQUEST_COUNT = 4
 _MAX_WAIT_SECONDS = 10.0
 _INTERVAL_SECONDS = 0.02
-"""Between two further requests of a researcher, so that statuses pass in between."""
+"""The interval between two further requests of a researcher, so that statuses pass in between."""
 
 
 class ReleaseGate:

@@ -56,10 +56,10 @@ class ActiveRun:
     is_open_blocking: bool = False
     """Set once a site has been full. The first attempt opens both sites at once, which saves a round trip."""
     stall_time: float | None = None
-    """Since when a site has been stalled during the current attempt."""
+    """The time since which a site has been stalled during the current attempt."""
     stall_count: int = 0
     decline_end: float = 0.0
-    """Until when this server asks the others to drive the run, because its own shards have failed."""
+    """The time until which this server asks the others to drive the run, because its own shards have failed."""
     decline_count: int = 0
     has_missed_quorum: bool = False
     """Whether attempts have failed for lack of a read quorum, which a server at level 2 may have."""

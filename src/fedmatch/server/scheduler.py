@@ -34,7 +34,10 @@ _LOGGER = logging.getLogger(__name__)
 _TICK_SECONDS = 0.1
 _IDLE_TICK_SECONDS = 0.5
 _PASS_DELAY_SECONDS = 0.00015
-"""For each run; about ten times its cost in a pass. A multiple of the measured time would amplify a preemption."""
+"""The delay for each run; about ten times its cost in a pass.
+
+A multiple of the measured time would amplify a preemption.
+"""
 _MIN_RETRY_SECONDS = 0.1
 _MAX_SITE_RETRY_SECONDS = 2.0
 _MAX_SHARD_RETRY_SECONDS = 60.0

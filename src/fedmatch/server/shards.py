@@ -65,7 +65,7 @@ class Shard:
     is_busy_elsewhere: bool = False
     is_busy: bool = False
     researcher: str | None = None
-    """Whose solve the shard leads."""
+    """The researcher whose solve the shard leads."""
     overdue_solve: tuple[messages.Position, float] | None = None
     """The position and the start time of a solve that is taking longer than its size explains."""
 

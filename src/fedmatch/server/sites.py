@@ -43,7 +43,9 @@ class SiteLink:
     start_time: float
     pull_task: asyncio.Task[None] = field(init=False)
     last_page: messages.Page | None = None
-    """Of the last pull, with no collection but `partners`; None if the pull does not count for the catch-up."""
+    """The final page of the last pull, with no collection but `partners`; None if the pull does not count for the catch-
+    up.
+    """
     status: messages.SiteStatus | None = None
     sent_status: messages.ServerStatus | None = None
     has_catalog: bool = False
@@ -69,7 +71,7 @@ class SiteRegistry:
     ) -> None:
         self._server, self._members = server, members
         self.replaying_sites: set[str] = set()
-        """Those whose last status has missing results."""
+        """The sites whose last status has missing results."""
         self.links: dict[str, SiteLink] = {}
         self.catalogs = runs.ledger.read_catalogs()
         self.catch_up = ServerCatchUp(server, members, config.sites, config.retired_sites or (), self._repeat_pulls)
@@ -77,7 +79,9 @@ class SiteRegistry:
         self.received_catalogs = {
             s: catalog for s, catalog in self.catalogs.items() if s in self.catch_up.retired_sites
         }
-        """Without those that were only read from the ledger, and that may therefore predate an edit of a policy."""
+        """The catalogs without those that were only read from the ledger, and that may therefore predate an edit of a
+        policy.
+        """
         self._announcement: asyncio.TimerHandle | None = None
         self._start_time = self.catch_up_time = time.monotonic()
         self._runs, self._verifier, self._on_change = runs, verifier, on_change

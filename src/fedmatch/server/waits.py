@@ -7,7 +7,10 @@ from collections.abc import Callable
 CATCH_UP_SECONDS = 2.5
 """How long a request waits for sites to report their records. Running sites redial within about 2 s."""
 SITE_REPLY_SECONDS = 3.0
-"""From the start of a request. Below a client's timeout, so that the client learns which sites have not replied."""
+"""The timeout from the start of a request.
+
+Below a client's timeout, so that the client learns which sites have not replied.
+"""
 PULL_SECONDS = 1.0
 POLL_SECONDS = 0.02
 

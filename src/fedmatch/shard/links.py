@@ -58,7 +58,7 @@ class ServerLinks:
         self._readiness = _Readiness()
         self._dials: dict[ServerAddress, asyncio.Task[None]] = {}
         self._sent_statuses: dict[Connection, messages.ShardStatus] = {}
-        """For the servers that have the shard's version."""
+        """The last status that was sent to each server that has the shard's version."""
         self._solve_counts = Counter[str]()
 
     def _rank_servers(self) -> list[ServerAddress]:

@@ -111,7 +111,7 @@ class AtlasFields:
         self._samples: dict[str, PartnerLabels] = {}
         self._omitted_labels: dict[str, list[str]] = {}
         self._run_messages: dict[str, dict[str, str]] = {"warning": {}, "notice": {}}
-        """By kind and partner."""
+        """The messages by kind and partner."""
         for count, run in enumerate(runs, 1):
             self._add_run(directory, atlas, site, run)
             if count == 1:
@@ -153,7 +153,10 @@ class AtlasFields:
             self._samples[partner_dataset] = self._votes.add_partner(names, labels, fields.cells)
 
     def _describe_atlas(self, atlas: AtlasRecord) -> dict[str, Any]:
-        """It has no run id and no time, so that equal inputs give equal files. Tables are JSON, as `spec` is."""
+        """The description has no run id and no time, so that equal inputs give equal files.
+
+        Tables are JSON, as `spec` is.
+        """
         header, settings = atlas.header, atlas.header.settings
         omitted = {partner: labels for partner, labels in self._omitted_labels.items() if labels}
         agreements = dict(zip(self._samples, compare_partners(list(self._samples.values())), strict=True))

@@ -22,7 +22,7 @@ _READ_BYTES = 64 << 10
 _NODE_USER_IDS: set[int] = set()
 """The owners of the node directories that this process has opened as root."""
 _DIRECTORY_LOCK = threading.Lock()
-"""Without it, a thread could use a directory that another has created but not flushed."""
+"""Without this lock, a thread could use a directory that another has created but not flushed."""
 _OWNER_PATHS: dict[Path, Path] = {}
 """Those node directories, by their data and mirror directories, whose parents may belong to root."""
 

@@ -32,7 +32,7 @@ _USELESS_LINK_COUNT = 4
 _WEAK_USEFUL_LINK_COUNT = 12
 _MISLEADING_LINK_COUNT = 2
 _LINEAGE_GENE_LOG_RATES = (-5.5, -2.3, -1.0, 0.0)
-"""By level. Level 0 is ambient RNA."""
+"""The log rates by level. Level 0 is ambient RNA."""
 
 
 @dataclass(frozen=True)

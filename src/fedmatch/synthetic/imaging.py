@@ -7,7 +7,7 @@ from fedmatch.synthetic.sampling import compute_exponential
 from fedmatch.synthetic.tissue import IMAGE_COUNT, TissueCohort
 
 _MAX_NEIGHBOR_SHARE = 0.14
-"""Of a cell's signal, from each of its four neighbours. The mean is half of this."""
+"""The largest share of a cell's signal, from each of its four neighbours. The mean is half of this."""
 _FAILED_MARKER_COUNT = 5
 _DONOR_FAILURE_PROBABILITY = 0.04
 _DONOR_GAIN_SCALE = 0.25

@@ -15,7 +15,10 @@ from fedmatch.synthetic.tissue import LINEAGE_STARTS, TissueCohort
 _TRAJECTORY_LENGTH = 0.5
 _CLONE_SCALE, _CLONE_DENSITY = 1.2, 0.5
 _LINEAGE_EFFECT_SCALE = 0.6
-"""Of each donor's effect on the gene programs of each lineage in `carcinoma`. It keeps 85% of the cells unmixable."""
+"""The scale of each donor's effect on the gene programs of each lineage in `carcinoma`.
+
+It keeps 85% of the cells unmixable.
+"""
 
 
 def measure_markers(biology: Biology, cohort: Cohort, cells: Cells) -> Array:

@@ -56,7 +56,7 @@ class CellType(NamedTuple):
 
 class Panel(NamedTuple):
     marker_names: tuple[str, ...]
-    """In channel order: adjacent channels spill over into each other."""
+    """The names in channel order: adjacent channels spill over into each other."""
     links: tuple[tuple[str, str], ...]
     gene_names: tuple[str, ...]
     cell_types: tuple[CellType, ...]

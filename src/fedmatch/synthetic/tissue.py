@@ -26,7 +26,7 @@ _TUMOUR_SHARES = {"protein": (0.3, 0.8), "rna": (0.05, 0.3)}
 _CARCINOMA_IMAGE_COUNTS = {"protein": (6, 5, 4, 3, 2, 2, 1, 1), "rna": (10, 7, 5, 2)}
 _CARCINOMA_SHARES = {"protein": (0.3, 0.8), "rna": (0.1, 0.7)}
 _NORMAL_EPITHELIUM_SHARE = 0.06
-"""Of the cells of a `carcinoma` sample that are not epithelial."""
+"""A share of the cells of a `carcinoma` sample that are not epithelial."""
 _PATCH_WIDTH = 6
 _PATCH_COHERENCE = 0.7
 """The probability that a cell takes the lineage of its patch, instead of any."""

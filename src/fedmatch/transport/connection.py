@@ -35,7 +35,7 @@ _MAX_UNYIELDED_BYTES = 4 * CHUNK_BYTES
 _IDLE_HEARTBEAT_SECONDS = 15.0
 _IDLE_TIMEOUT_SECONDS = 24.0
 _IDLE_FLAG, _PROBE_FLAG = 1, 2
-"""In the call id of a heartbeat: its sender needs only rare heartbeats, or one at once."""
+"""Flags in the call id of a heartbeat: its sender needs only rare heartbeats, or one at once."""
 _ENCODER = msgspec.msgpack.Encoder()
 _ERROR_DECODER = msgspec.msgpack.Decoder(Annotated[str, msgspec.Meta(pattern=r"^\w{1,200}\Z")])
 _get_decoder = functools.cache(msgspec.msgpack.Decoder)
@@ -111,7 +111,7 @@ class Connection:
         self._closed = asyncio.Event()
         self._send_time = self._receive_time = time.monotonic()
         self._watch_time: float | None = self._send_time
-        """Since when this end has asked for frequent heartbeats."""
+        """The time since which this end has asked for frequent heartbeats."""
         self._is_probing = False
         self._tasks = [self._loop.create_task(self._write_frames())]
         self._schedule_check(self._send_time)

@@ -51,7 +51,7 @@ _HANDSHAKE_HEADERS = {"Fedmatch-Revocations": "1"}
 _CREDENTIALS_KEY = web.AppKey("credentials", Credentials)
 _CONNECTIONS_KEY = web.AppKey("connections", weakref.WeakSet[Connection])
 _peer_certificates = weakref.WeakKeyDictionary[object, PeerCertificate]()
-"""By the `ssl.SSLObject` of a connection, or by its transport if another process has that."""
+"""The certificates by the `ssl.SSLObject` of a connection, or by its transport if another process has that."""
 
 
 class AcceptedConnection(Connection):

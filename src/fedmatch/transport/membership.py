@@ -43,7 +43,10 @@ class MembershipStore:
         self._configured = {server.name: server for server in config.servers}
         self._lock = threading.Lock()
         self.addresses = self._configured
-        """By name. An address in node.toml takes precedence, because a node may reach a server through a gateway."""
+        """The addresses by name.
+
+        An address in node.toml takes precedence, because a node may reach a server through a gateway.
+        """
         self.placement, self.membership = Placement(self._configured), Membership()
         if self._path.exists():
             try:

@@ -17,7 +17,7 @@ class ServerProbes:
 
     def __init__(self) -> None:
         self._start_times: dict[str, float] = {}
-        """Of each server's last probe."""
+        """The start time of each server's last probe."""
         self._doubt_times: dict[str, float] = {}
         """The start of each server's first probe after its last successful one."""
 

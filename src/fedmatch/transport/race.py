@@ -19,7 +19,7 @@ class Race(Generic[_Result]):
         """Without `is_concurrent`, a call runs on the caller's thread. That suits a single candidate."""
         self._is_concurrent = is_concurrent
         self.start_times: dict[str, float] = {}
-        """By name, of the calls whose result has not been taken."""
+        """By name, the start times of the calls whose result has not been taken."""
         self._results = SimpleQueue[tuple[str, _Result | Exception]]()
 
     def start_call(self, name: str, call: Callable[[], _Result]) -> None:

@@ -32,7 +32,7 @@ _AVOIDANCE_SECONDS = 30.0
 _MIN_OVERDUE_SECONDS, _OVERDUE_FACTOR = 0.5, 3.0
 """A request is overdue after this time, or this multiple of the usual latency if that is longer."""
 _LATENCY_WEIGHT = 0.25
-"""Of the last reply in the usual latency."""
+"""The weight of the last reply in the usual latency."""
 _CHECK_SECONDS = 0.25
 """The interval at which a long poll checks its server's probes."""
 _LOAD_SECONDS, _MIN_STRAGGLER_SECONDS = 1.0, 0.05
@@ -68,7 +68,7 @@ class ServerPool:
         self._latency_seconds = 0.0
         self._probes = ServerProbes()
         self._revocation_digests: dict[str, str] = {}
-        """That of each server whose lists this node has adopted. The node may know of further revocations."""
+        """The revocation digest of each server whose lists this node has adopted. The node may know of further revocations."""
 
     @property
     def names(self) -> tuple[str, ...]:

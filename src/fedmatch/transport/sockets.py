@@ -8,7 +8,10 @@ from fedmatch.pki.credentials import Credentials
 
 LISTEN_BACKLOG = 2048
 _TCP_NOTSENT_LOWAT = 25
-"""From linux/tcp.h. A Python that was built with older headers, such as conda-forge's, lacks the socket constant."""
+"""The value from linux/tcp.h.
+
+A Python that was built with older headers, such as conda-forge's, lacks the socket constant.
+"""
 _MAX_UNSENT_BYTES = 64 << 10
 
 

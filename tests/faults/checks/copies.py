@@ -28,7 +28,7 @@ def _list_copies(history, action, run_id, membership, time):
 
 
 def check_requests_are_confirmed_by_a_quorum(history):
-    """That is a server and both sites, or all servers and one site."""
+    """A quorum is a server and both sites, or all servers and one site."""
     for action, run_id, time in _list_confirmed_requests(history):
         membership = next(m for m in reversed(history.final_memberships) if m["time"] < time)
         copies = _list_copies(history, action, run_id, membership, time + CLOCK_TOLERANCE_SECONDS)

@@ -28,7 +28,7 @@ from tests.simulator.cluster.one_core_loop import Core, OneCoreLoop
 from tests.simulator.method import compute_reference, create_spec
 
 _HANDSHAKE_SECONDS, _MESSAGE_SECONDS = 0.002, 0.00005
-"""At each end, for TLS and the WebSocket."""
+"""The CPU time at each end, for TLS and the WebSocket."""
 _ROLES = "site", "server"
 _ACCEPT_POLL_SECONDS = 0.05
 _RUN_SEED = 2

@@ -136,7 +136,7 @@ class MemoryConnection:
 
 
 class Network:
-    """Its methods replace those of `fedmatch.transport` with the same names."""
+    """A network whose methods replace those of `fedmatch.transport` with the same names."""
 
     def __init__(self, seed, identities, directory, processes):
         self.is_serving = lambda path: (

@@ -181,7 +181,7 @@ async def remove_the_dead_confirming_server(scenario):
 
 @require_safeguard(placement._select_copy_targets, "len(groups[0]) < len(groups[-1])", "False")
 async def remove_the_confirming_server(scenario):
-    """It has the last copy."""
+    """That server has the last copy."""
     await list_without_the_confirming_nodes(scenario)
     await scenario.restart_nodes("server-1")
     await scenario.change_servers([], ["server-1"])
@@ -202,7 +202,7 @@ async def replace_the_dead_confirming_server(scenario):
 
 @require_safeguard(placement._select_copy_targets, "groups[0] - groups[-1]", "frozenset()")
 async def replace_the_confirming_server(scenario):
-    """It has the last copy, which only the new holder gets."""
+    """That server has the last copy, which only the new holder gets."""
     await list_without_the_confirming_nodes(scenario)
     await scenario.restart_nodes("server-1")
     await scenario.change_servers([address := scenario.consortium.create_server()], ["server-1"])

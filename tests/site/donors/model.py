@@ -29,7 +29,7 @@ class Batch:
     path: Path
     options: list
     samples: list[Sample]
-    """Those of the file, also the omitted ones."""
+    """The samples of the file, also the omitted ones."""
     imported_content: bytes | None = None
     """None once the source is detached."""
 
@@ -49,7 +49,7 @@ class Batch:
 class Dataset:
     batches: list[Batch] = field(default_factory=list)
     samples: set[Sample] = field(default_factory=set)
-    """Those that a new run has to use."""
+    """The samples that a new run has to use."""
     allows_swap: bool = True
 
 
@@ -69,7 +69,7 @@ class Model:
     withdrawn_ids: set[tuple[str, str]] = field(default_factory=set)
     datasets: dict[str, Dataset] = field(default_factory=dict)
     versions: dict[tuple[str, str], Version] = field(default_factory=dict)
-    """By name and digest."""
+    """The versions by name and digest."""
 
     def link_ids(self, *ids):
         person = frozenset(ids).union(*(self.person_ids.get(item, ()) for item in ids))

@@ -114,7 +114,7 @@ def test_keys_reveal_no_id_and_differ_between_sites(site, cohort, tmp_path):
 
 @pytest.fixture
 def outdated_site(site, cohort):
-    """It was restored from before the correction of a swap, after which P1 has withdrawn."""
+    """A site that was restored from before the correction of a swap, after which P1 has withdrawn."""
     site.prepare_cells("blood", rename_donors(cohort, SWAPPED_IDS))
     backup = copy_site(site)
     site.prepare_cells("blood", cohort, reassigns_donors=True)

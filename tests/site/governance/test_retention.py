@@ -29,7 +29,7 @@ DAY = 86_400
 
 @pytest.fixture
 def run_id(site, cohort):
-    """It ended one second after the Unix epoch."""
+    """The id of a run that ended one second after the Unix epoch."""
     return store_run(site.layout, "blood", site.prepare_cells("blood", cohort).info.digest)
 
 

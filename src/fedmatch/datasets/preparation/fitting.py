@@ -56,7 +56,7 @@ _MAX_PANEL_SIZE = 256
 
 class Fit(NamedTuple):
     description: Description
-    """It lacks the checksums."""
+    """The description, which lacks the checksums."""
     secret: bytes
     arrays: Arrays
     """The arrays of a dataset that consists of the sample, without its names and coordinates."""

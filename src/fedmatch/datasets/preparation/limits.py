@@ -11,7 +11,7 @@ _BASE_BYTES, _BYTES_PER_SAMPLED_CELL, _BYTES_PER_CELL = 300_000_000, 600, 16
 _STORED_CELL_BYTES, _STORED_METACELL_BYTES = 190, 2000
 _SORTED_CELL_BYTES = 150
 _SAMPLE_SIZE_RATIO = 2
-"""Of a sampled cell's uncompressed bytes to those in the cell store."""
+"""The ratio of a sampled cell's uncompressed bytes to those in the cell store."""
 
 
 def check_preparation_limits(cell_count: int, options: PrepareOptions) -> None:

@@ -20,11 +20,14 @@ from fedmatch.lineages.names import LINEAGES
 from fedmatch.numerics.kernels import compile_kernel
 
 _MIN_DONOR_COUNT = 3
-"""Also under a floor of 2: the mean of two patients' clones describes each of them."""
+"""This minimum also applies under a floor of 2: the mean of two patients' clones describes each of them."""
 _MAX_DONOR_SHARE = 0.4
-"""At the floor's limit of a half, one donor often dominates the cells that vote on a label."""
+"""A donor's largest share. At the floor's limit of a half, one donor often dominates the cells that vote on a label."""
 _MIN_MIXED_SHARE = 0.05
-"""Of a lineage's cells. Fewer are one or two patients' clones with a few stray cells of other donors."""
+"""The least mixed share of a lineage's cells.
+
+Fewer are one or two patients' clones with a few stray cells of other donors.
+"""
 _MAX_FIT_CELLS = 511
 _CELLS_PER_CHUNK = 2**14
 

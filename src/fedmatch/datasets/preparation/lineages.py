@@ -47,7 +47,7 @@ class LineageInput(NamedTuple):
     row_metacells: Array
     """The meta-cell of each input row; -1 for an empty or repeated one."""
     backgrounds: Array
-    """For each of `feature_indices`."""
+    """The background for each of `feature_indices`."""
     noiseless_values: Array | None = None
     """`values` before the noise of a donor floor."""
     rules: Rules = Rules.CURRENT

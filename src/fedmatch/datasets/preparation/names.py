@@ -20,7 +20,7 @@ class CellNames:
     def __init__(self, source: CellSource) -> None:
         self._source = source
         self.byte_count = 0
-        """It is complete after `iterate_offsets`."""
+        """The count is complete after `iterate_offsets`."""
 
     def iterate_offsets(self) -> Iterator[Array]:
         self.byte_count = 0

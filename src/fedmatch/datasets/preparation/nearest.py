@@ -10,11 +10,11 @@ from fedmatch.numerics.blas import limit_blas_threads
 from fedmatch.numerics.kernels import compile_borrowing
 
 _MAX_KEY_NORM, _MAX_POINT_NORM = 1400, 2800
-"""They keep every partial sum of a score below 2**23, so float32 BLAS is exact."""
+"""These limits keep every partial sum of a score below 2**23, so float32 BLAS is exact."""
 _COLUMN_BIT_COUNT, _DROPPED_BIT_COUNT, _LOWEST, _LANE_COUNT = 12, 4, 1 - 2**31, 64
 """A score and the index of its key share an int32."""
 _SCORES_PER_PRODUCT = 2**16
-"""They fit into the L2 cache."""
+"""This many scores fit into the L2 cache."""
 
 
 @compile_borrowing

@@ -31,7 +31,10 @@ _MAX_NOISE_SHARE = 0.35
 _LOG_DEVIATIONS = (0.7, 1.4)
 """The range of a median marker's deviation in natural logarithms. Outside it, the unit or the base differs."""
 _MAX_LOG_RATIO_DEVIATION = 0.15
-"""Of the cells' means, relative to that of their minima. It is not 0, because markers may have been dropped."""
+"""The largest deviation of the cells' means, relative to that of their minima.
+
+It is not 0, because markers may have been dropped.
+"""
 _MAX_FIT_ENTRIES = 2**23
 
 

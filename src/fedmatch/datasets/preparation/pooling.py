@@ -43,7 +43,7 @@ _BACKGROUND_CELL_COUNT = 1000
 _AVERAGED_RANK_OFFSETS = np.arange(-5, 6)
 _MIN_GROUP_COUNT = 8
 _MIN_RETAINED_SHARE = 1 / 3
-"""Of a feature's signal. See journal/gene-quality.md."""
+"""The least retained share of a feature's signal. See journal/gene-quality.md."""
 _MAX_TOTALS_BYTES = 2**30
 _ENTRIES_PER_SORT, _METACELLS_PER_TASK = 2**23, 2**12
 
@@ -60,7 +60,7 @@ class Membership(NamedTuple):
     """int64[shared meta-cell, rank]. Later meta-cells are local and are not pooled."""
     noise: DonorNoise | None
     has_strict_floors: bool = False
-    """As in `PreparedDataset`. Pools are then also validated after their cap."""
+    """The field of the same name in `PreparedDataset`. Pools are then also validated after their cap."""
 
 
 class FeatureMeans(NamedTuple):

@@ -49,7 +49,7 @@ class Totals(NamedTuple):
     sums: Array
     """float64[meta-cell, feature, kind]: the values, their squares and, if there are limits, the clipped values."""
     contributors: Contributors
-    """With a record for each meta-cell and feature."""
+    """The contributors, with a record for each meta-cell and feature."""
 
 
 class PoolFloor(NamedTuple):
@@ -59,11 +59,11 @@ class PoolFloor(NamedTuple):
 
 
 class PoolGraph(NamedTuple):
-    """Both are uint32[rank, meta-cell]."""
+    """Both arrays are uint32[rank, meta-cell]."""
 
     neighbors: Array
     new_neighbors: Array
-    """With the meta-cell itself where the first pass has already tried the edge from its other end."""
+    """The neighbours, with the meta-cell itself where the first pass has already tried the edge from its other end."""
 
 
 class Pools(NamedTuple):
@@ -75,7 +75,7 @@ class Pools(NamedTuple):
     """float32[pool]: the third largest value; NaN for pool 0."""
     cell_counts: Array
     metacell_counts: Array
-    """Both float64[pool]."""
+    """Both counts are float64[pool]."""
 
 
 @compile_borrowing
@@ -205,7 +205,7 @@ class _Forest(NamedTuple):
 
     parents: Array
     is_valid: Array
-    """Of the pool, at its root."""
+    """The validity of the pool, at its root."""
     pending: Array
     """Starts with the meta-cells that may still join a pool, in ascending order."""
 

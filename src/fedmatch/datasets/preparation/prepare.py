@@ -165,7 +165,7 @@ def _read_optional_donors(source: CellSource, options: PrepareOptions) -> RowDon
 
 class _SampleFit(NamedTuple):
     fit: Fit
-    """Without the arrays of `columns`, which are in the run `_SAMPLE_RUN_NAME`."""
+    """The fit without the arrays of `columns`, which are in the run `_SAMPLE_RUN_NAME`."""
     columns: dict[str, Column]
 
 

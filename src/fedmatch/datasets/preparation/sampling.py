@@ -18,7 +18,7 @@ _MIN_SAMPLE_SIZE = 500_000
 _SAMPLED_CELLS_PER_FLOOR = 2
 """The sample gives each meta-cell this multiple of the fewest cells that it may have."""
 _RESERVED_SHARE = 0.25
-"""Of the sample's size. Each donor keeps at least an equal part of it, or else all its cells."""
+"""The reserved share of the sample's size. Each donor keeps at least an equal part of it, or else all its cells."""
 _ENTRIES_PER_GROUP = 2**19
 
 

@@ -28,7 +28,10 @@ _ENTRIES_PER_MODEL_BLOCK = 2**19
 
 @dataclass(frozen=True)
 class Sample:
-    """Its rows are in the order of the source. Its cells are the distinct non-empty rows, ordered by their hashes."""
+    """The sample's rows are in the order of the source.
+
+    Its cells are the distinct non-empty rows, ordered by their hashes.
+    """
 
     source: SampledCells
     value_scale: ValueScale

@@ -13,7 +13,10 @@ _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
 
 _BYTES_PER_THREAD = 512 << 20
-"""Of the memory limit. Each thread holds a block of the source, and all of them may take a third of the limit."""
+"""Each thread's part of the memory limit.
+
+Each thread holds a block of the source, and all of them may take a third of the limit.
+"""
 
 
 def _map_concurrently(

@@ -21,7 +21,7 @@ _INTEGER = re.compile(r"-?\d+")
 _FLOAT = re.compile(r"-?\d+(\.\d+|(\.\d+)?e[-+]\d\d?)")
 _BOOLEANS = {"true": "True", "false": "False"}
 _MISSING_TEXTS = (*MISSING_VALUES, "<NA>", "-2147483648")
-"""With pandas' text for a missing value, and the number that R stores for a missing integer."""
+"""The missing values, with pandas' text for a missing value, and the number that R stores for a missing integer."""
 
 
 class AbsentExclusionError(InputError):

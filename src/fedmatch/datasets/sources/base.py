@@ -47,7 +47,7 @@ class Sample(msgspec.Struct, frozen=True):
     """One file of a source."""
 
     path: str
-    """Relative to the source's directory."""
+    """The path relative to the source's directory."""
     name: str
     annotations: dict[str, str] = {}
     """Values that all of its cells have, such as the donor."""

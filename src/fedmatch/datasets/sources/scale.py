@@ -21,12 +21,12 @@ _SAMPLE_BLOCK_SIZES = (6, 64)
 _MAX_LOG_VALUE = 20
 """log2 of a million: above the logarithm of any count per million or 16-bit intensity."""
 _MAX_SCALED_VALUE = 100
-"""Above the 99th percentile of any z-scores or dsb values."""
+"""A value above the 99th percentile of any z-scores or dsb values."""
 _MIN_CENTERED_NEGATIVE_SHARE = 1 / 3
 _MIN_LARGE_COLUMN_COUNT = 10
 _MAX_CHANNEL_VALUE = 4096
 _MAX_LOG_TAIL = 0.23
-"""Of public and simulated panels, linear ones measured at least 0.32, and most of their logarithms at most 0.21."""
+"""The tails of public and simulated linear panels were at least 0.32, and most of their logarithms at most 0.21."""
 _MIN_CONTRADICTING_CELL_COUNT = 5
 _LEVEL_COUNT = 5
 _MAX_SMALLEST_COUNT = 32

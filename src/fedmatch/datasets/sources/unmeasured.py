@@ -23,7 +23,7 @@ MIN_FILE_SIZE = 25
 """Replaces `MIN_BATCH_SIZE` for a batch that is a file, or a tenth of a small source."""
 _MIN_REPORTED_DETECTION_RATE = 0.1
 _MIN_ZERO_RATE = 0.99
-"""Below 1, because a run of zeros may extend beyond its batch by chance."""
+"""The rate is below 1, because a run of zeros may extend beyond its batch by chance."""
 _MIN_COINCIDENCE = 0.7
 _MAX_RATE_RATIO = 0.75
 """The ratio of a marker's detection rates in a candidate batch and in the other cells that may indicate its absence."""

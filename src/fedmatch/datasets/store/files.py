@@ -38,7 +38,7 @@ class Segment(NamedTuple):
 class _Index(msgspec.Struct, frozen=True):
     format_version: int
     name: str
-    """That of the file, which is the digest of its content."""
+    """The name of the file, which is the digest of its content."""
     fields: dict[str, bytes]
     """A record of `_INDEX_DTYPE` for each segment."""
 

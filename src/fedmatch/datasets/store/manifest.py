@@ -49,7 +49,10 @@ class SourceFile(msgspec.Struct, frozen=True):
     path: str
     content_digest: str
     metadata_digest: str | None
-    """Of inodes, sizes and timestamps. None if the file was so recent that a write might not have changed them."""
+    """The digest of inodes, sizes and timestamps.
+
+    None if the file was so recent that a write might not have changed them.
+    """
 
 
 class Origin(msgspec.Struct, frozen=True, omit_defaults=True):

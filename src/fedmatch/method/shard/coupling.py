@@ -17,7 +17,7 @@ from fedmatch.numerics.vectors import freeze_array
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Parameters
 
 _NORM = 104
-"""Of an encoded unit vector. Rounding up to 256 coordinates keeps it within the solver's limit."""
+"""The norm of an encoded unit vector. Rounding up to 256 coordinates keeps it within the solver's limit."""
 _MAX_BATCH_SIZE = 1024
 _COPIES_PER_ROW = 6
 _NOMINAL_LEVEL = 0.4

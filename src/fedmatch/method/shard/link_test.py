@@ -56,9 +56,9 @@ class _Side(NamedTuple):
     links: Array
     weights: Array
     directions: Array
-    """Of the links after centring."""
+    """The directions of the links after centring."""
     standard_directions: Array
-    """Of the links after centring and partial scaling."""
+    """The directions of the links after centring and partial scaling."""
 
 
 def _describe_sides(shares: Array, links: Array) -> list[_Side]:

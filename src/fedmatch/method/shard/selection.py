@@ -8,7 +8,10 @@ from fedmatch.method.populations import Populations, compute_lineage_kernel
 from fedmatch.numerics.vectors import compute_mean, divide_safely
 
 _MAX_TRACE_RATE = 0.15
-"""Of the dataset's rate of selection. In an image, spillover puts cells of other lineages into every population."""
+"""A fraction of the dataset's rate of selection.
+
+In an image, spillover puts cells of other lineages into every population.
+"""
 
 
 def _find_absent_lineages(masks: Array, sizes: Array, min_rate: float) -> Array:

@@ -59,9 +59,9 @@ class Candidates(NamedTuple):
     rows: Array
     """For each group, rows of the partner table."""
     biases: Array
-    """For each group."""
+    """The biases of the candidates of each group."""
     utilities: Array
-    """For each meta-cell."""
+    """The utilities of the candidates of each meta-cell."""
 
 
 @compile_expanded

@@ -34,7 +34,7 @@ class Part(NamedTuple):
     reasons: Array
     """uint8[meta-cell of the whole dataset]: `MATCHED` for those."""
     masks: Array
-    """Their permitted lineages, or zeros to ignore those."""
+    """The permitted lineages of the meta-cells, or zeros to ignore those."""
 
 
 def _find_groups(dataset: CalledDataset, part: Part) -> Groups:
@@ -58,7 +58,7 @@ class CellChoices:
         self._table = build_partner_table(final_state, pair_metacells, len(part.masks))
         self._groups = groups = _find_groups(dataset, part)
         self._starts, self._stops = groups.bounds[groups.offsets[:-1], 0], groups.bounds[groups.offsets[1:] - 1, 1]
-        """Of each group's cells."""
+        """The bounds of each group's cells."""
         self._candidate_rows = np.empty((len(self._starts), CANDIDATE_COUNT), np.uint32)
         self._choices = np.empty(dataset.metacell_offsets[-1], np.uint16)
         self._means = allocate_aligned((len(self._table), MEAN_WIDTH), np.int16)

@@ -43,11 +43,13 @@ _TILE_SIZE = 32
 _BATCH_SIZE = 16
 """Cells of one meta-cell that choose together."""
 _MAX_ROW_NORM = 600
-"""Of a row's integer weights. Their dot product with any centred levels then fits into an int16."""
+"""The largest norm of a row's integer weights. Their dot product with any centred levels then fits into an int16."""
 _MAX_LOADING_NORM = 180
-"""Of a component's integer loadings. Their dot product with a direction then fits into an int16."""
+"""The largest norm of a component's integer loadings. Their dot product with a direction then fits into an int16."""
 _MIN_SQUARE_SHARE = np.float32(0.3)
-"""Of a cell's squared length if its residual were orthogonal to its meta-cell; it bounds the error of the estimate."""
+"""The least share of a cell's squared length if its residual were orthogonal to its meta-cell; it bounds the error of
+the estimate.
+"""
 _MAX_SQUARE_SUM = round(_LEVEL_WORD_COUNT * MIDDLE_LEVEL**2)
 """`(level - MIDDLE_LEVEL) ** 2` is `MIDDLE_LEVEL ** 2 - level * (15 - level)`."""
 _MEAN_SHIFT = 7

@@ -11,7 +11,7 @@ class Selection(NamedTuple):
     """The part of a dataset that a run's filter keeps, as boolean arrays."""
 
     cells: Array
-    """In stored order. The other cells stay unmatched."""
+    """The selected cells in stored order. The other cells stay unmatched."""
     metacells: Array
     """The meta-cells that the partner's cells can be matched to. Unlike `cells`, the partner learns it."""
 

@@ -16,7 +16,7 @@ from fedmatch.numerics.vectors import normalize_rows, sum_groups
 EXEMPLAR_COUNT = 192
 _MAX_SAMPLE_SIZE = 4000
 _LANE_COUNT = 128
-"""Of a tile, a flat array in which element `row * _LANE_COUNT + lane` belongs to the pair `lane`."""
+"""The width of a tile, a flat array in which element `row * _LANE_COUNT + lane` belongs to the pair `lane`."""
 
 
 @compile_borrowing

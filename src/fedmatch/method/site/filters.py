@@ -12,13 +12,19 @@ from fedmatch.numerics.linear_algebra import compute_whitening
 from fedmatch.numerics.vectors import average_columns, average_groups, compute_deviations, divide_safely, transform_rows
 
 _MIN_MATCHED_SHARE = 0.2
-"""Of the selected cells. The model matches fewer by mistake if the partner's filter selects another type."""
+"""The least matched share of the selected cells.
+
+The model matches fewer by mistake if the partner's filter selects another type.
+"""
 _MAX_SAMPLE_SIZE = 30_000
-"""Of the selected cells, and of the others."""
+"""The largest sample of the selected cells, and of the others."""
 _CELLS_PER_READ = 100_000
 _RIDGE = 0.1
 _MIN_CONTRAST, _DECISIVE_SCORE = 0.15, 0.7
-"""On a scale from 0, for the unselected cells, to 1, for the matched ones. A related subtype lies between the two."""
+"""Limits on a scale from 0, for the unselected cells, to 1, for the matched ones.
+
+A related subtype lies between the two.
+"""
 _SELECTED_POPULATION_SCORE = 0.5
 """What a wholly selected population needs, and others in proportion: it can be a second type that the filter lists."""
 

@@ -35,7 +35,9 @@ _POWER_OFFSET = 0.05
 _LINK_EXPONENT = np.float32(METHOD.link_exponent)
 _NOMINAL_DEVIATION = 0.2
 _PROTEIN_COFACTOR, _RNA_COFACTOR = 0.6, 0.3
-"""Relative to the median link: the level at which a marker's logarithm sets in, and a gene counts as expressed."""
+"""The cofactors, relative to the median link: the level at which a marker's logarithm sets in, and a gene counts as
+expressed.
+"""
 
 
 def standardize_links(links: Array, state: Arrays) -> Array:

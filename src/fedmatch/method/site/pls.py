@@ -11,7 +11,7 @@ from fedmatch.numerics.linear_algebra import invert_cholesky, multiply_matrices,
 from fedmatch.numerics.vectors import average_columns, compute_mean, multiply_columns, transform_rows
 
 _MIN_VARIANCE = 1e-3
-"""Of a whitened score. It bounds the weight of a component that is constant on the pivots."""
+"""The least variance of a whitened score. It bounds the weight of a component that is constant on the pivots."""
 
 
 class Block:

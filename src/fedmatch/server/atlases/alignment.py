@@ -20,7 +20,7 @@ from fedmatch.server.scheduler import Scheduler
 
 _REPLY_SECONDS = 2.0
 _RETENTION_SECONDS = 60.0
-"""After the last request of a site."""
+"""The time for which a state is kept after the last request of a site."""
 _POLL_SECONDS, _POLL_SECONDS_PER_DATASET, _FAILURE_SECONDS = 0.1, 0.02, 3.0
 _SITE_SECONDS = 60.0
 _SHARD_SECONDS, _SHARD_SECONDS_PER_RUN = 120.0, 0.5
@@ -29,7 +29,7 @@ _SHARD_SECONDS, _SHARD_SECONDS_PER_RUN = 120.0, 0.5
 @dataclass
 class _State:
     summaries: dict[str, messages.AtlasSummary] = field(default_factory=dict)
-    """By SITE/DATASET."""
+    """The summaries by SITE/DATASET."""
     result: AtlasAlignment | None = None
     delay: messages.AlignmentReply = field(default_factory=messages.AlignmentReply)
     task: asyncio.Task[None] | None = None

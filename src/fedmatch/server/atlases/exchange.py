@@ -42,9 +42,9 @@ class _Exchange(NamedTuple):
     state: object
     """The result of `_get_state` at its start."""
     digests: dict[str, str]
-    """Of the parts that the site held at its end."""
+    """The digests of the parts that the site held at its end."""
     pulled_servers: frozenset[str]
-    """Those with which the site had caught up."""
+    """The servers with which the site had caught up."""
     retry_time: float
     """When it is repeated, if the site has not caught up with all the servers that it reaches."""
 
@@ -56,7 +56,7 @@ class PartExchanger:
         self._exchanges: dict[str, _Exchange] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._errors: dict[str, str] = {}
-        """For each site whose last exchange has failed, or has skipped an invalid part."""
+        """The error for each site whose last exchange has failed, or has skipped an invalid part."""
 
     def describe_absence(self, site: str) -> str | None:
         """Return why `site` cannot be asked about an atlas, or None."""

@@ -16,7 +16,7 @@ _MAX_CACHED_COUNT = 4
 
 class AtlasEntry(NamedTuple):
     part_digests: dict[str, str]
-    """For each site whose part the server has."""
+    """The digest for each site whose part the server has."""
     marks: frozenset[AtlasMark]
 
 

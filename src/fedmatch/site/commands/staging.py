@@ -47,7 +47,7 @@ class StagingArea:
 
     @cached_property
     def cell_directories(self) -> list[Path]:
-        """They are created after the first estimate, so that the error on a full disk can name a size."""
+        """The directories are created after the first estimate, so that the error on a full disk can name a size."""
         directories = [
             self._resources.enter_context(create_scratch_directory(self._layout, root, self._marker))
             for root in self._roots
@@ -63,7 +63,7 @@ class StagingArea:
 
     @property
     def scratch_directory(self) -> Path:
-        """For other temporary files in the data directory."""
+        """The directory for other temporary files in the data directory."""
         return self.cell_directories[0].parent
 
     @property

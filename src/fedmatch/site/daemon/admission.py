@@ -10,7 +10,7 @@ from fedmatch.protocol.records import RunRecord, RunRequest
 from fedmatch.protocol.spec import Side, Spec
 
 MAX_OPEN_RUNS = 32
-"""Of weight 1."""
+"""The number of runs of weight 1."""
 BYTES_PER_WEIGHT = 12 << 20
 _FIRST_RUN_FACTOR = 4
 """A partner without an open run gets one up to this multiple of the limit, so that slow partners cannot block it."""

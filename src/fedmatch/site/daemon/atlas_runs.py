@@ -33,13 +33,13 @@ from fedmatch.transport.events import wait_for_event
 _LOGGER = logging.getLogger(__name__)
 _MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.1, 5.0
 _POLL_FRACTION = 0.03
-"""Of the time for which a request has been repeated."""
+"""The poll interval as a fraction of the time for which a request has been repeated."""
 _RECORD_SECONDS = 60.0
 """A run's record is read again after each change, and after this time in case the ledger has been replaced."""
 _MAX_FAILURE_SECONDS = 600
 """Each attempt at a transfer that fails starts a process at the sender, and can add an entry to its audit log."""
 ALIGNMENT = "alignment"
-"""Its key among the delays of the runs."""
+"""The alignment's key among the delays of the runs."""
 _MAX_TRANSFER_COUNT = 4
 _RELAY_SECONDS = 120.0
 _UNFINISHED = messages.ReleaseRelayed("pending")
@@ -57,10 +57,10 @@ class AtlasRunner:
     ) -> None:
         self._host, self._list_holder_links, self._cache_labels = host, list_holder_links, cache_labels
         self._record_changes = WeakValueDictionary[str, asyncio.Event]()
-        """By run id, for as long as a task waits."""
+        """The events by run id, for as long as a task waits."""
         self._releases, self._alignments = create_release_store(layout), create_alignment_store(layout)
         self._delays: dict[str, dict[str, str]] = {}
-        """By the key of an unfinished part and by run id."""
+        """The delays by the key of an unfinished part and by run id."""
         self._disk_lock = asyncio.Lock()
         """The runs of a large atlas must not take all of the event loop's threads."""
         self._transfers = asyncio.Semaphore(_MAX_TRANSFER_COUNT)

@@ -41,9 +41,9 @@ class AtlasHandler:
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._write_lock = asyncio.Lock()
         self._pulled_servers = defaultdict[str, set[str]](set)
-        """By `ListAtlases.placement`."""
+        """The pulled servers by `ListAtlases.placement`."""
         self.digest = ""
-        """For `SiteStatus.atlas_digest`."""
+        """The value for `SiteStatus.atlas_digest`."""
         for key in self._store.list_names():
             self._note_part(key, self._read_intact_part(key))
 

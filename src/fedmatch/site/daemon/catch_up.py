@@ -41,7 +41,7 @@ class CatchUp:
         self._accepted_withdrawals = (
             ledger.read_setting("accepted_withdrawals", frozenset[WithdrawalKey]) or frozenset()
         )
-        """Those that the site could not repeat when its steward confirmed the list."""
+        """The withdrawals that the site could not repeat when its steward confirmed the list."""
         self._first_withdrawals: frozenset[WithdrawalKey] | None = None
         if has_valid_ctime_marker(layout.directory):  # A confirmation before this start only ends the restored state.
             delete_ctime_marker(layout.directory)
@@ -55,11 +55,11 @@ class CatchUp:
         self._had_pulled_all_servers = False
         self._connected_servers: set[str] = set()
         self.local_withdrawals: frozenset[WithdrawalKey] | None = None
-        """Those with a tombstone; None until the tombstones have been read."""
+        """The withdrawals with a tombstone; None until the tombstones have been read."""
         self.reported_withdrawals: set[WithdrawalKey] = set()
-        """Those that a server or a run record has named."""
+        """The withdrawals that a server or a run record has named."""
         self.attempted_withdrawals: set[WithdrawalKey] = set()
-        """Those that the erasure thread has tried to repeat."""
+        """The withdrawals that the erasure thread has tried to repeat."""
         restrictions.list_needed_digests = lambda: {
             key.dataset_digest for key in self._list_missing_withdrawals() - self.attempted_withdrawals
         }

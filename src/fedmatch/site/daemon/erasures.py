@@ -61,7 +61,7 @@ class ErasureWorker:
         self._next_cleanup_time = self._next_sweep_time = 0.0
         self._removed_run_ids: set[str] = set()
         self._unpublished_run_ids: set[str] = set()
-        """Those that the steward has removed. A researcher's removal reaches the servers in the run's record."""
+        """The runs that the steward has removed. A researcher's removal reaches the servers in the run's record."""
         self._tokens: dict[str, set[str]] = {}
         """The withdrawals from each dataset digest."""
         self._pending_run_ids: set[str] = set()

@@ -46,7 +46,7 @@ class RunContext:
 
     participant: Participant
     inputs: RunInputs | None = None
-    """From the last check of the run's request, until the model takes them."""
+    """The inputs from the last check of the run's request, until the model takes them."""
     model: RunModel | None = None
 
 

@@ -57,7 +57,7 @@ class IntegrityMonitor:
     ) -> None:
         self._layout, self._list_registrations, self._thread_count = layout, list_registrations, thread_count
         self._states: dict[tuple[str, str], _State] = {}
-        """By digest and directory name. A withdrawal changes that name."""
+        """The states by digest and directory name. A withdrawal changes that name."""
 
     def _get_state(self, digest: str) -> _State:
         directories = get_dataset_directories(self._layout, digest)

@@ -35,7 +35,7 @@ _RUN_POLL_SECONDS = 2.0
 _STATUS_DELAY_SECONDS = 60.0
 _PROBE_INTERVAL_SECONDS, _SLOW_PROBE_SECONDS = 0.25, 1.0
 _MAX_PROBE_RATE = 50
-"""Per second, of the servers that drive runs. The busiest site of a large consortium has dozens of them."""
+"""The probes per second of the servers that drive runs. The busiest site of a large consortium has dozens of those."""
 
 
 class _Progress(NamedTuple):
@@ -119,9 +119,15 @@ class ServerLinks:
         self._members = MembershipStore(layout.directory, layout.config)
         self._is_membership_changed, self._has_opened_run = asyncio.Event(), asyncio.Event()
         self._needed_servers: set[str] = set()
-        """Those of the site's unfinished runs and replays. They learn of each change of the other servers at once."""
+        """The servers of the site's unfinished runs and replays.
+
+        They learn of each change of the other servers at once.
+        """
         self._watched_servers: set[str] = set()
-        """Those of its old runs and replays. Only their failure, and that of an owner, has to be noticed quickly."""
+        """The servers of the site's old runs and replays.
+
+        Only their failure, and that of an owner, has to be noticed quickly.
+        """
         self._announced_run_ids: set[str] = set()
         restrictions = RestrictionTracker(layout, self._reload_catalog)
         self.catch_up = CatchUp(layout, host.site, host.ledger.index, self._members, restrictions)

@@ -17,7 +17,7 @@ from fedmatch.site.state.log_segments import AuditLineEntry
 from fedmatch.site.storage.segments import encode_line
 
 _BLOCKING_KINDS = "release", "alignment", "populations"
-"""Their checks read files, and they are encrypted or large."""
+"""The checks of these kinds read files, and their messages are encrypted or large."""
 
 
 class _AuditEntries(list[AuditEntry]):

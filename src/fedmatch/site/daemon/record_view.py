@@ -18,11 +18,11 @@ class RecordView:
     def __init__(self, index: SiteLedger) -> None:
         self.index = index
         self.recent_records: dict[str, RunRecord] = {}
-        """Those that the log has changed. Each includes the index's copy, and stays until the index has it."""
+        """The records that the log has changed. Each includes the index's copy, and stays until the index has it."""
         self._indexed_records: dict[str, RunRecord] = {}
         """The state of each recent record that the index has."""
         self.cursors: dict[str, Cursor] = {}
-        """By peer, those that the index lacks."""
+        """By peer, the cursors that the index lacks."""
         self._cursor_peers: set[str] = set()
         """The peers whose cursor was read from the current index, and not from a quarantined one."""
 

@@ -30,7 +30,10 @@ from fedmatch.site.storage.releases import find_releases, list_release_digests, 
 _LOGGER = logging.getLogger(__name__)
 _MAX_KEY_COUNT = 1024
 _WAIT_SECONDS = 5.0
-"""For a job, before the reply is that it is pending. Each repetition costs the server four calls to the sites."""
+"""The time to wait for a job, before the reply is that it is pending.
+
+Each repetition costs the server four calls to the sites.
+"""
 
 
 class ReleaseHandler:

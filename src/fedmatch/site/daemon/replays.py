@@ -12,7 +12,8 @@ _MAX_REPLAYS_PER_PARTNER = 4
 _MIN_RETRY_SECONDS = 0.5
 _MAX_RETRY_SECONDS = 30.0
 _MAX_FAILED_RETRY_SECONDS = 600.0
-"""After a rejection that would have ended an unfinished run, and that is thus likely to be permanent."""
+"""The longest delay after a rejection that would have ended an unfinished run, and that is thus likely to be permanent.
+"""
 _OFFER_TIMEOUT_SECONDS = 10.0
 """A run for which no server has sent a request in this time makes way for the next: its servers may all be down."""
 _ATTEMPT_TIMEOUT_SECONDS = 600.0

@@ -47,7 +47,7 @@ OUTDATED_POLICY_MESSAGE = (
     "`fedmatch site confirm-withdrawals`"
 )
 POLICY_KEY_FILE = "policy-key.toml"
-"""It has no copy outside the node directory, where it would pass for the key of a restored policy.toml."""
+"""This file has no copy outside the node directory, where it would pass for the key of a restored policy.toml."""
 
 
 class _PolicyKeyFile(msgspec.Struct, frozen=True):

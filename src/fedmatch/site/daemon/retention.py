@@ -21,7 +21,7 @@ class RetentionTimer:
         self._layout, self._catch_up = layout, catch_up
         self._next_time = time.monotonic() + _FIRST_DELAY_SECONDS
         self.expired_run_ids: set[str] = set()
-        """Those that the last pass has removed."""
+        """The runs that the last pass has removed."""
 
     def remove_expired_data(self) -> None:
         """Do nothing until it is due and the site has caught up, because it may lack a run or an atlas until then."""

@@ -62,7 +62,7 @@ class Scrubber:
         self._root_ids: list[dict[Path, tuple[int, int]]] = [{} for _ in stores]
         """For each store, what its roots were when they last existed."""
         self._failed_files: set[_File] = set()
-        """Those whose last repair raised an error."""
+        """The files whose last repair raised an error."""
         self._changed_files = OrderedDict[_File, None]()
         self._full_pass_files: list[_File] = []
         """The next one is last."""

@@ -70,7 +70,7 @@ class SiteState:
         self._log = WriteAheadLog(LogSegments(layout), self._publish_entries)
         self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT)
         self._checkpoints: dict[str, dict[str, Checkpoint]] = {}
-        """Those in the log, by run and version."""
+        """The checkpoints in the log, by run and version."""
         self._admitted_run_ids: set[str] = set()
         self._pin_counts = dict[str, int]()
         """A record stays in memory while a transaction may merge with it."""
@@ -130,7 +130,7 @@ class SiteState:
             await await_all(*(self.call_disk(write_copies, [path], parts) for path in store.get_paths(name)))
 
     def is_admitted(self, run_id: str) -> bool:
-        """It blocks."""
+        """This call blocks."""
         return run_id in self._admitted_run_ids or self.files.is_admitted(run_id)
 
     def _get_checkpoints(self, run_id: str) -> dict[str, Checkpoint]:
@@ -142,7 +142,7 @@ class SiteState:
         }
 
     def has_checkpoint(self, run_id: str) -> bool:
-        """It blocks."""
+        """This call blocks."""
         return run_id in self._checkpoints or bool(self.files.list_checkpoints(run_id))
 
     async def list_checkpoints(self, run_id: str) -> tuple[str, ...]:

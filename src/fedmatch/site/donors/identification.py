@@ -25,9 +25,9 @@ class SourceDonors(NamedTuple):
 
     dataset_name: str
     current_digest: str | None
-    """That of the dataset that has the name so far."""
+    """The digest of the dataset that has the name so far."""
     values: Sequence[str]
-    """Those of the donor column; empty without one."""
+    """The values of the donor column; empty without one."""
     names_digests: Sequence[str]
     copies: Sequence[Copy]
 

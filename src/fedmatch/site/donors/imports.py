@@ -47,7 +47,7 @@ class DonorAdmission:
         self._stored = self._registry = read_registry(layout)
         self._entry = RegistryEntry(self._stored.next_serial_number)
         self._attribution = self._get_current_attribution()
-        """That of the new version, without its digest and tokens."""
+        """The attribution of the new version, without its digest and tokens."""
         self._reported_ids: tuple[DonorId, ...] = ()
         self._source_donors: dict[str, Donor] = {}
         self._assigned_rows: list[RowDonors] = []

@@ -58,11 +58,11 @@ class Donor(msgspec.Struct, frozen=True, omit_defaults=True):
     token: str
     """What run notices call the erasure of the cells."""
     names_digest: str = ""
-    """Of the set of cell names; empty if it is unknown."""
+    """The digest of the set of cell names; empty if it is unknown."""
     file_names: tuple[str, ...] = ()
-    """Those of the partitions, so that a withdrawal finds them after the loss of the catalog."""
+    """The file names of the partitions, so that a withdrawal finds them after the loss of the catalog."""
     reassigned_ids: tuple[DonorId, ...] = ()
-    """Whose the cells are instead, by a later import with `--reassign-donors`."""
+    """The ids to which the cells belong instead, by a later import with `--reassign-donors`."""
 
     @property
     def owner_ids(self) -> tuple[DonorId, ...]:
@@ -70,16 +70,16 @@ class Donor(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Attribution(msgspec.Struct, frozen=True, omit_defaults=True):
-    """Whose cells one version of a dataset has. A later one with the same name and digest replaces it."""
+    """A record of whose cells one version of a dataset has. A later one with the same name and digest replaces it."""
 
     dataset_name: str
     digest: str
     cohort: str
-    """That of further ids under this name."""
+    """The cohort of further ids under this name."""
     donors: dict[str, Donor]
-    """By the value of the donor column."""
+    """The donors by the value of the donor column."""
     omitted_ids: tuple[DonorId, ...] = ()
-    """Those of withdrawn persons, which the source had and the dataset lacks."""
+    """The ids of withdrawn persons, which the source had and the dataset lacks."""
     unrelated_names: tuple[str, ...] = ()
     """The datasets whose equal cells or cell names are, by the steward's declaration, those of other persons."""
     donor_column: str | None = None

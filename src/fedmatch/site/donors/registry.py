@@ -44,7 +44,7 @@ class Registry:
         self.is_outdated = self.required_generation > self.generation
         """Whether the site has lost a reassignment or a link, so that it would erase the wrong cells."""
         self.attributions: dict[tuple[str, str], Attribution] = {}
-        """By dataset name and digest, oldest first."""
+        """The attributions by dataset name and digest, oldest first."""
         self._first_spellings: dict[DonorId, DonorId] = {}
         self._targets: dict[DonorId, frozenset[DonorId]] = {}
         for entry in self.entries:

@@ -24,7 +24,7 @@ class AtlasDataset(NamedTuple):
     atlas_name: str
     name: str
     requests: tuple[RunRequest, ...]
-    """Those of its runs."""
+    """The requests of the dataset's runs."""
     label_column: str
     """Empty if the site sends no labels."""
 

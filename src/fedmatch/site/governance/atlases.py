@@ -20,7 +20,9 @@ class AtlasSummary(msgspec.Struct, frozen=True):
     researcher: str
     version: int
     state: str
-    """Of this site's runs: complete, pending, failed or cancelled, or superseded by a version without this site."""
+    """The state of this site's runs: complete, pending, failed or cancelled, or superseded by a version without this
+    site.
+    """
     run_count: int
     complete_run_count: int
     label_columns: dict[str, str]

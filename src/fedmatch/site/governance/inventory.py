@@ -49,7 +49,7 @@ class DatasetStatus(msgspec.Struct, frozen=True):
     """Why new runs cannot use the dataset or what is damaged, with the remedy."""
     is_intact: bool
     lineages: tuple[str, ...] = ()
-    """Those of the catalog entry."""
+    """The lineages of the catalog entry."""
     lineage_counts: list[LineageCount] = []
     """Unlike `cell_count`, these include the local cells."""
 

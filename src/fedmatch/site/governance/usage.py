@@ -24,7 +24,7 @@ _BLOCK_BYTES = 512
 class DirectoryUsage(msgspec.Struct, frozen=True):
     path: str
     used_bytes: dict[str, int]
-    """By each of `KINDS`."""
+    """The bytes by each of `KINDS`."""
     free_bytes: int
 
 

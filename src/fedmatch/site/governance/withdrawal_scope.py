@@ -22,7 +22,7 @@ class AffectedVersion(NamedTuple):
     donors: tuple[str, ...]
     """The values of the donor column that are the person's."""
     pools: tuple[str, ...]
-    """Those of `donors` that also have other persons."""
+    """The members of `donors` that also have other persons."""
     cell_count: int | None
     """None if the dataset cannot be read."""
 

@@ -37,14 +37,14 @@ class SuspicionChange(Tombstone, frozen=True, cache_hash=True):
     directory_name = "suspicions"
     added: tuple[Suspicion, ...] = ()
     cleared: tuple[Suspicion, ...] = ()
-    """Those that the steward has denied."""
+    """The suspicions that the steward has denied."""
 
 
 class _Block(NamedTuple):
     dataset_name: str
     digest: str
     value: str | None
-    """That of the donor column."""
+    """The value of the donor column."""
     suspicion: Suspicion
 
 

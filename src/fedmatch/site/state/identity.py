@@ -28,7 +28,7 @@ from fedmatch.storage.files import create_directory, write_file
 from fedmatch.storage.mount_points import find_mount_point, pin_mount_point
 
 _NODE_MARKER_DIRECTORY = ".continuity"
-"""It holds the ctime marker that stands for the node directory, whose own is the steward's confirmation."""
+"""This directory holds the ctime marker that stands for the node directory, whose own is the steward's confirmation."""
 _TOMBSTONE_MARKER_DIRECTORY = f"{_NODE_MARKER_DIRECTORY}/tombstones"
 _ID_MARKER_DIRECTORY = f"{_NODE_MARKER_DIRECTORY}/id"
 _USER_FILE = ".directory-id"
@@ -37,7 +37,7 @@ _DATA_PREFIX, _MIRROR_PREFIX = ".data-of-", ".mirror-of-"
 """A marker is empty and has the site's name in its own, so it has no content that could become corrupt."""
 _DESCRIPTIONS = {_DATA_PREFIX: "data directory", _MIRROR_PREFIX: "mirror"}
 _MOUNT_POINTS_FILE = "mount-points"
-"""In the node directory. It describes this machine, so a backup omits it."""
+"""A file in the node directory. It describes this machine, so a backup omits it."""
 
 
 def _holds_for_any(predicate: Callable[[Path], bool], *directories: Path) -> bool:
@@ -176,7 +176,10 @@ def claim_mirror(layout: Directories, site: str) -> None:
 
 class _Volumes(msgspec.Struct, frozen=True):
     mount_points: dict[bytes, bytes]
-    """By the resolved path of the data or mirror directory. "/" stands for the volume of the node directory."""
+    """The mount points by the resolved path of the data or mirror directory.
+
+    "/" stands for the volume of the node directory.
+    """
 
 
 def _find_own_mount_point(node_directory: Path, directory: Path) -> Path:

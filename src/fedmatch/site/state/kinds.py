@@ -8,7 +8,7 @@ _DATA: tuple[Directory, ...] = ("data",)
 _BOTH: tuple[Directory, ...] = ("data", "mirror")
 _ALL: tuple[Directory, ...] = ("data", "mirror", "node")
 CONTENT_VERSION = 3
-"""Of the checksummed structs of `content.py`."""
+"""The format version of the checksummed structs of `content.py`."""
 
 
 class Directories(Protocol):
@@ -24,9 +24,9 @@ class Directories(Protocol):
 
 class StoredKind(NamedTuple):
     name: str
-    """That of its subdirectory in each of `copies`."""
+    """The name of the kind's subdirectory in each of `copies`."""
     copies: tuple[Directory, ...]
-    """In the order of their writes."""
+    """The directories in the order of their writes."""
     owner: Literal["site", "commands"]
     """Who writes it in normal operation. A starting site deletes the temporary files of its own kinds."""
     format_version: int | None
@@ -46,7 +46,7 @@ class StoredKind(NamedTuple):
 
 
 TOMBSTONES = StoredKind("tombstones", _BOTH, "commands", 1, "never", True)
-"""It has a subdirectory for each type, whose first copy is directly in the node directory."""
+"""This kind has a subdirectory for each type, whose first copy is directly in the node directory."""
 SECRETS = StoredKind("secrets", _ALL, "commands", CONTENT_VERSION, "never", True, "site")
 """The third copy lets the site prepare its datasets again after the loss of both disks."""
 CATALOG = StoredKind("catalog", ("node", "mirror"), "commands", 4, "dataset", True, "[!.]*.json")

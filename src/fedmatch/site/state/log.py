@@ -33,7 +33,7 @@ class Segment:
     name: str
     paths: list[Path]
     entries: list[Entry] = field(default_factory=list)
-    """Those that are committed."""
+    """The entries that are committed."""
     checkpoint_run_ids: set[str] = field(default_factory=set)
     """The runs of which its files may have a checkpoint, committed or not."""
     byte_count: int = 0
@@ -66,7 +66,7 @@ class WriteAheadLog:
     def __init__(self, files: LogSegments, on_commit: Callable[[Sequence[Entry]], None]) -> None:
         """`on_commit` gets the entries of each request once they are durable, in the order of the log."""
         self.segments: list[Segment] = []
-        """Those that have not been deleted, oldest first."""
+        """The segments that have not been deleted, oldest first."""
         self.open_segment: Segment | None = None
         """The one that the next group is appended to. Set it to None to seal it."""
         self.last_commit_time = time.monotonic()

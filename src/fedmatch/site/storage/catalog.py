@@ -45,7 +45,7 @@ class Registration(msgspec.Struct, frozen=True):
     registered_at: float
     """When the name first got this digest."""
     dataset_format_version: int = FORMAT_VERSION
-    """That of the prepared dataset."""
+    """The format version of the prepared dataset."""
     manifest: Manifest | None = None
     """None if a release up to 0.4.0 prepared it, until its source has been imported."""
     predecessors: tuple["Registration", ...] = ()
@@ -72,7 +72,7 @@ class Registration(msgspec.Struct, frozen=True):
         return [Origin(path, self.options.source, self.interpretation, self.sheet_path)]
 
     def read_source_state(self) -> SourceState:
-        """It changes with every import of other content, and with every write to a source file."""
+        """The state changes with every import of other content, and with every write to a source file."""
         batches = self.manifest.batches if self.manifest else ()
         paths = [Path(file.path) for batch in batches for file in batch.origin.files]
         return read_state(paths, self.manifest.list_file_names() if self.manifest else None)

@@ -36,7 +36,10 @@ if TYPE_CHECKING:
     from fedmatch.datasets.store.reader import StoredCells
 
 _UNCOMMITTED_MARKER = "uncommitted"
-"""In the directory of a name's first import until its commit. Without it, an unregistered name means a lost catalog."""
+"""A file in the directory of a name's first import until its commit.
+
+Without it, an unregistered name means a lost catalog.
+"""
 
 
 def get_cell_directories(layout: SiteLayout, name: str) -> list[Path]:
@@ -44,7 +47,7 @@ def get_cell_directories(layout: SiteLayout, name: str) -> list[Path]:
 
 
 def create_cell_store(layout: SiteLayout) -> MirroredStore[bool]:
-    """Its names have the form DATASET/FILE. It verifies a file without keeping its content."""
+    """The store's names have the form DATASET/FILE. It verifies a file without keeping its content."""
     return create_store(layout, kinds.CELLS, lambda path: is_copy_intact(path) or None)
 
 

@@ -41,7 +41,7 @@ def needs_mirror(stored: RunRecord | None, record: RunRecord) -> bool:
 
 @dataclass(frozen=True, kw_only=True)
 class _RecordStore(MirroredStore[RunRecord]):
-    """Its only root is in the mirror. The ledger counts as a further intact copy."""
+    """The store's only root is in the mirror. The ledger counts as a further intact copy."""
 
     ledger: "SiteLedger"
 

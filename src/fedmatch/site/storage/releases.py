@@ -20,7 +20,7 @@ from fedmatch.site.storage.layout import SiteLayout
 class ReleaseHeader(msgspec.Struct, frozen=True):
     request: ReleaseRequest
     received_at: float
-    """It rises whenever a delivery changes the export, even if the clock does not."""
+    """The time rises whenever a delivery changes the export, even if the clock does not."""
 
 
 class StoredRelease(ReleaseHeader, frozen=True):

@@ -57,7 +57,7 @@ class RunStorage:
         )
         self.selection_store = create_content_store(layout, kinds.SELECTIONS, _Selection)
         self._run_stores = {kind: create_store(layout, kind, Path.read_bytes) for kind in kinds.RUN_KINDS}
-        """Only for listing and deletion."""
+        """Stores that serve only for listing and deletion."""
         self.computing_run_ids: set[str] = set()
         """The runs whose newest checkpoint from this process is not the final one."""
         self.may_be_logged: Callable[[str], bool] = lambda run_id: True

@@ -28,9 +28,11 @@ from fedmatch.storage.files import (
 
 SCRATCH_PREFIX = "preparing-"
 _OWNER_LOCK = "owner.lock"
-"""In each scratch directory; its process holds it."""
+"""A lock file in each scratch directory; its process holds it."""
 _LISTING_LOCK = "scratch.lock"
-"""In the node directory; it covers the time between the creation of a scratch directory and that of its lock."""
+"""A lock file in the node directory; it covers the time between the creation of a scratch directory and that of its
+lock.
+"""
 _OUTPUT_LINK = "output"
 _MARKER_NAME = "resume"
 _RESUME_SECONDS = 7 * 24 * 3600

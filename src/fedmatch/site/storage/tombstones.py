@@ -28,7 +28,7 @@ class Tombstone(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class RegistrationKey(msgspec.Struct, frozen=True):
-    """It includes the time, because the steward may prepare the same content again after removing it."""
+    """The key includes the time, because the steward may prepare the same content again after removing it."""
 
     name: str
     digest: str

@@ -18,7 +18,8 @@ _LOGGER = logging.getLogger(__name__)
 _IDLE_SECONDS, _MAX_IDLE_COUNT = 30.0, 3
 """A worker's imports take a second, and an atlas sends it a job for each run, its summary and its map."""
 _NICENESS, _BULK_NICENESS = 10, 9
-"""Of the process, like that of the runs' results, and added to that for a large job or one of a backlog."""
+"""The niceness of the process, like that of the runs' results, and added to that for a large job or one of a backlog.
+"""
 _MIN_STALL_TIMEOUT_SECONDS = 10.0
 """A worker that uses no CPU time for this long, and for the round deadline, is stopped or blocked."""
 _POLL_SECONDS = 1.0

@@ -62,4 +62,7 @@ JobResult = ReleaseContent | Rejected | None
 class JobOutput(msgspec.Struct, frozen=True, tag=True):
     result: JobResult
     source_digest: str | None = None
-    """That of the `SourceState` before the job read the source. None if the result does not depend on the source."""
+    """The digest of the `SourceState` before the job read the source.
+
+    None if the result does not depend on the source.
+    """

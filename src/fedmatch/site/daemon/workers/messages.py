@@ -11,7 +11,7 @@ from fedmatch.site.daemon.workers.jobs import Job, JobOutput
 
 PING_SECONDS = 0.25
 SILENCE_TIMEOUT_SECONDS = 5.0
-"""After it, the site disconnects a worker, and a remote worker clears its memory."""
+"""After this time, the site disconnects a worker, and a remote worker clears its memory."""
 
 
 class _Message(msgspec.Struct, frozen=True, tag=True):
@@ -103,7 +103,7 @@ DataRequest = DescribeDataset | ReadRows
 
 
 class ReadData(_Message, frozen=True):
-    """From a remote worker. The site replies with `DataRead`."""
+    """A request from a remote worker. The site replies with `DataRead`."""
 
     request_id: int
     request: DataRequest

@@ -52,7 +52,7 @@ class WorkerPool:
         self._selector = WorkerSelector(self._list_ready_workers, self._own_threads)
         self._supervisors: list[asyncio.Task[None]] = []
         self._remote_supervisors: dict[tuple[Path, bytes], asyncio.Task[None]] = {}
-        """By the directory and the content of its `WORKER_FILE`."""
+        """The supervisor tasks by the directory and the content of its `WORKER_FILE`."""
         self._dataset_server = DatasetServer(layout, registry.report_damage)
         self._models = WeakSet[PooledModel]()
         self._are_kernels_cached, self._is_worker_added = asyncio.Event(), asyncio.Event()

@@ -11,9 +11,11 @@ from fedmatch.site.daemon.workers.base import Worker
 
 _MIN_OVERDUE_SECONDS = 1.0
 _OVERDUE_FACTOR = 3
-"""Of the duration of the last call of its kind."""
+"""A multiple of the duration of the last call of its kind."""
 _AVOIDANCE_FACTOR = 10
-"""Of the time that an overtaken call has taken, so that a slow worker delays calls for a tenth of the time at most."""
+"""A multiple of the time that an overtaken call has taken, so that a slow worker delays calls for a tenth of the time
+at most.
+"""
 _MAX_AVOIDANCE_SECONDS = 600.0
 
 

@@ -29,7 +29,7 @@ class TurnQueue:
     def __init__(self, slot_count: int) -> None:
         self.slot_count = slot_count
         self._heaps: dict[str, list[_Turn]] = {}
-        """By researcher, in the order of their turns."""
+        """The heaps by researcher, in the order of their turns."""
         self._sequence = count()
         self._tasks: set[asyncio.Task[Any]] = set()
         self._start_times: dict[_Turn, float] = {}

@@ -46,7 +46,7 @@ class SiteChannel(Channel):
 class _Listener:
     def __init__(self) -> None:
         self._site_channel: Channel | None = None
-        """It also keeps its task alive after the transport has been closed."""
+        """This reference to the channel also keeps its task alive after the transport has been closed."""
 
     async def handle_connection(self, channel: Channel) -> None:
         """A second process of the site, which may be a copy, is refused while the first is connected."""
