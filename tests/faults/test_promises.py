@@ -323,7 +323,7 @@ def miss_membership_without_fault(editor):
 
 
 DOCTORED_RECORDS = [
-    (withdrawals.check_restored_sites_use_servers_that_vouch, wait_for_steward_before_any_fault),
+    (withdrawals.check_restored_sites_use_complete_servers, wait_for_steward_before_any_fault),
     (answers.check_round_counts_never_decrease, lambda d: append_statuses(d, {"rounds": 99}, {"rounds": 98})),
     (answers.check_plans_never_return_to_a_superseded_dataset, plan_superseded_dataset),
     (outcomes.check_edited_filters_are_refused, edit_filter_before_run),

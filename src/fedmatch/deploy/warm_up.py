@@ -38,7 +38,7 @@ def compile_unclaimed(claim_directory: str) -> None:
             compile_kernels(kernels)
 
 
-def _get_stamp_path() -> Path | None:
+def _get_marker_path() -> Path | None:
     """Return the file that says that the list has been compiled, or None if no cache is writable."""
     packages = [version(name) for name in ("fedmatch", "numba", "numpy")]
     key = msgspec.json.encode(
@@ -54,7 +54,7 @@ def _get_stamp_path() -> Path | None:
 
 
 def compile_missing_kernels(report_progress: Callable[[str, float], None] = lambda stage, fraction: None) -> None:
-    if not (stamp_path := _get_stamp_path()) or stamp_path.exists():
+    if not (marker_path := _get_marker_path()) or marker_path.exists():
         return
     with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
         command, processes = [sys.executable, "-P", "-c", _WORKER_SCRIPT, directory], []
@@ -71,7 +71,7 @@ def compile_missing_kernels(report_progress: Callable[[str, float], None] = lamb
                     process.wait(_POLL_SECONDS)
     report_progress(_STAGE, 1.0)
     with suppress(OSError):
-        stamp_path.touch()
+        marker_path.touch()
 
 
 def warm_up_kernels() -> None:

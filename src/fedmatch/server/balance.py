@@ -1,4 +1,4 @@
-"""Chooses the server that drives a new run, and lends shards to servers that have none."""
+"""Chooses the server that drives a new run, and reassigns shards to servers that have none."""
 
 import time
 from collections import Counter
@@ -15,7 +15,7 @@ from fedmatch.server.runs import RunTable
 from fedmatch.server.shards import ShardPool
 from fedmatch.server.sites import SiteRegistry
 
-_LENDING_INTERVAL_SECONDS = 1.0
+_REASSIGNMENT_INTERVAL_SECONDS = 1.0
 _MAX_EXACT_COUNT = 64
 _COUNT_DELAY_SECONDS = 0.001
 """The delay for each run; about fifty times the cost of counting it."""
@@ -29,7 +29,7 @@ class Balancer:
         self._counts, self._count_time = Counter[str | None](), 0.0
         self._unready_counts: dict[str, int] = {}
         """For how many reassignment intervals each server has seemed to have no shard."""
-        self._next_lending_time = 0.0
+        self._next_reassignment_time = 0.0
 
     def count_owned_runs(self) -> Counter[str | None]:
         """Return how many of the unfinished runs that this server holds each server owns.
@@ -75,9 +75,9 @@ class Balancer:
     def reassign_shards(self) -> None:
         """Send a shard to each server that stays without one, because only three servers can drive a given run."""
         is_needed = self._members.placement.is_partitioned or self._members.membership.version
-        if not is_needed or time.monotonic() < self._next_lending_time:
+        if not is_needed or time.monotonic() < self._next_reassignment_time:
             return
-        self._next_lending_time = time.monotonic() + _LENDING_INTERVAL_SECONDS
+        self._next_reassignment_time = time.monotonic() + _REASSIGNMENT_INTERVAL_SECONDS
         statuses = (link.status for link in self._sites.links.values())
         views = (status.servers for status in statuses if status and status.version == messages.NODE_VERSION)
         servers = max(views, key=len, default=dict[str, bool]())
@@ -85,4 +85,4 @@ class Balancer:
         for server, count in self._unready_counts.items():
             is_due = count in (2, 4, 8) or count % 16 == 0  # The status on an idle link can be a minute old.
             if is_due and rank_servers(server, servers.keys() - self._unready_counts.keys())[:1] == [self._server]:
-                self._shards.lend_shard(server)
+                self._shards.reassign_shard(server)

@@ -138,7 +138,7 @@ class ShardPool:
             for connection in self.shards:
                 connection.notify(status)
 
-    def lend_shard(self, server: str) -> None:
+    def reassign_shard(self, server: str) -> None:
         if shards := [shard for shard in self.shards.values() if shard.is_responsive]:
             random.choice(shards).connection.notify(messages.AttachToServer(server))
 

@@ -50,10 +50,10 @@ def check_stewards_confirm_only_after_the_loss_of_a_quorum(history):
             if "lost-server" in fault["kind"] and start_time < fault["end_time"] and fault["start_time"] < event["time"]
         }
         if len(lost) < 2:
-            yield f"{event['site']} waited for its steward, although only {lost} could not vouch for its withdrawals"
+            yield f"{event['site']} waited for its steward, although only {lost} had incomplete withdrawals"
 
 
-def check_restored_sites_use_servers_that_vouch(history):
+def check_restored_sites_use_complete_servers(history):
     """No steward is needed while two of the site's servers run the processes that pulled it before its restore."""
     for event in history.list_events("injector", "steward-confirmation"):
         site, time = event["site"], event["time"]
@@ -69,7 +69,7 @@ def check_restored_sites_use_servers_that_vouch(history):
             and membership["time"] + RECOVERY_SECONDS < pull["time"] < restore_time
         }
         if len(servers) >= 2 and not membership["previous_servers"]:
-            yield f"{site} waited for its steward, although {sorted(servers)} could vouch for its withdrawals"
+            yield f"{site} waited for its steward, although {sorted(servers)} had complete withdrawals"
 
 
 def check_withdrawn_datasets_send_nothing(history):

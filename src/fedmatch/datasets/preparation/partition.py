@@ -186,11 +186,11 @@ def _constrain_swap(
         compute_donor_limit(len(first_cells), min_donor_count),
         compute_donor_limit(len(second_cells), min_donor_count),
     )
-    anchors, best_gain = (best[0], best[1]), 0
+    initial_pair, best_gain = (best[0], best[1]), 0
     best[0] = best[1] = -1
     for side in range(2):
         for index in range(bounds[side, 0], bounds[side, 1]):
-            outgoing, incoming = (index, anchors[1]) if side == 0 else (anchors[0], index)
+            outgoing, incoming = (index, initial_pair[1]) if side == 0 else (initial_pair[0], index)
             if keys[outgoing] - keys[incoming] <= best_gain:
                 continue
             lost, gained = donors[order[outgoing]], donors[order[incoming]]
