@@ -4,16 +4,12 @@ import shutil
 from contextlib import contextmanager
 from pathlib import Path
 
-import msgspec
-
 from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
 from fedmatch.deploy.local import LocalCluster
-from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.site.atlas_export import export_atlas, load_atlas
-from fedmatch.site.governance.policy import load_policy, write_policy
-from fedmatch.site.storage.layout import load_layout
 from fedmatch.transport.config import NodeConfig
 from tests.system.commands import wait_until
+from tests.system.release_cluster import get_directory
 
 CELL_COUNT = 5000
 TIMEOUT_SECONDS = 240
@@ -32,10 +28,6 @@ def run_consortium(directory, site_count, server_count):
         cluster.stop_processes()
 
 
-def get_directory(cluster, name):
-    return get_node_directory(cluster.directory, name)
-
-
 def kill_nodes(cluster, *names):
     for name in names:
         cluster.find_process(name).kill()
@@ -51,17 +43,6 @@ def erase_data_directory(cluster, name):
 def restart_nodes(cluster):
     cluster.start_processes()
     cluster.wait_until_ready()
-
-
-@contextmanager
-def change_policy(cluster, site, **fields):
-    path = load_layout(get_directory(cluster, site)).policy_path
-    policy = load_policy(path)
-    write_policy(path, msgspec.structs.replace(policy, **fields))
-    try:
-        yield
-    finally:
-        write_policy(path, policy)
 
 
 def wait_for_status(client, name, condition):

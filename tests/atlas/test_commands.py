@@ -16,8 +16,9 @@ from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.releases import list_release_digests
 from fedmatch.site.storage.runs import RunStorage
-from tests.atlas.consortium import change_policy, complete_atlas, get_directory, run_consortium, wait_for_status
+from tests.atlas.consortium import complete_atlas, run_consortium, wait_for_status
 from tests.system.commands import run_command, run_json_command, wait_until
+from tests.system.release_cluster import change_policy, get_directory
 
 PAIR = ["protein-1", "rna-1"]
 

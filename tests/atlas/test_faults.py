@@ -15,7 +15,6 @@ from tests.atlas.consortium import (
     TIMEOUT_SECONDS,
     complete_atlas,
     erase_data_directory,
-    get_directory,
     kill_nodes,
     read_exports,
     restart_nodes,
@@ -25,6 +24,7 @@ from tests.atlas.consortium import (
 from tests.faults.gate import hold_messages
 from tests.system.commands import wait_until
 from tests.system.gated_node import restart_with_gate
+from tests.system.release_cluster import get_directory
 
 SERVERS = "server-1", "server-2", "server-3"
 

@@ -25,8 +25,9 @@ from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.truth import get_links
 from fedmatch.transport.servers import ServerPool
-from tests.atlas.consortium import change_policy, complete_atlas, get_directory, run_consortium, wait_for_status
+from tests.atlas.consortium import complete_atlas, run_consortium, wait_for_status
 from tests.system.commands import run_command, run_json_command, wait_until
+from tests.system.release_cluster import change_policy, get_directory
 
 FIRST_SITES = ["protein-1", "rna-1", "protein-2"]
 MARKER, GENE = get_links()[0]

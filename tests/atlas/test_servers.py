@@ -7,7 +7,8 @@ from fedmatch.deploy.servers import change_servers
 from fedmatch.protocol.atlas import get_researcher_key
 from fedmatch.protocol.placement import Placement
 from fedmatch.site.storage.layout import load_layout
-from tests.atlas.consortium import TIMEOUT_SECONDS, complete_atlas, get_directory, kill_nodes, run_consortium
+from tests.atlas.consortium import TIMEOUT_SECONDS, complete_atlas, kill_nodes, run_consortium
+from tests.system.release_cluster import get_directory
 
 
 def test_atlas_follows_its_servers(tmp_path):

@@ -23,9 +23,9 @@ from fedmatch.site.export import export_result, load_result
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels, get_links
-from tests.atlas.consortium import change_policy
 from tests.report.samples import read_rows
 from tests.system.commands import run_command, run_json_command, wait_until
+from tests.system.release_cluster import change_policy
 
 
 @pytest.fixture(scope="module")

@@ -145,7 +145,9 @@ class ServerLinks:
                     return await self._align_atlas(message)
                 case messages.Solve():
                     return await self._count_solve(connection.peer.name, message)
-                case messages.ServerStatus(has_other_shard=True) if address := self._find_extra_dial(connection.peer.name):
+                case messages.ServerStatus(has_other_shard=True) if address := self._find_extra_dial(
+                    connection.peer.name
+                ):
                     self._dials.pop(address).cancel()  # The reassignment rested on an outdated status.
                 case messages.ServerStatus() if not connection.is_closed:
                     readiness.update_connection(connection, message.is_ready)
