@@ -174,7 +174,7 @@ def _read_pair_values(origins: Sequence[tuple[ReceivedRelease, int]]) -> Array:
 def _create_imputer(
     names: Sequence[str], origins: Sequence[tuple[ReceivedRelease, int]], get_landmarks: Callable[[], Landmarks]
 ) -> Imputer:
-    """The imputer reads the values again for each block of cells, because those of all genes may not fit into memory."""
+    """The imputer rereads the values for each block of cells, because those of all genes may not fit into memory."""
     get_sums = cache(lambda: sum_landmarks(get_landmarks(), _read_pair_values(origins)))
     return Imputer(names, lambda *cells: impute_genes(get_landmarks(), get_sums(), _read_pair_values(origins), *cells))
 

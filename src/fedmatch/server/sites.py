@@ -43,9 +43,7 @@ class SiteLink:
     start_time: float
     pull_task: asyncio.Task[None] = field(init=False)
     last_page: messages.Page | None = None
-    """The final page of the last pull, with no collection but `partners`; None if the pull does not count for the catch-
-    up.
-    """
+    """The last pull's page, with no collection but `partners`; None if the pull does not count for the catch-up."""
     status: messages.SiteStatus | None = None
     sent_status: messages.ServerStatus | None = None
     has_catalog: bool = False

@@ -89,7 +89,7 @@ class ServerLinks:
             serve_server = partial(self._serve_server, readiness)
             self._dials[address] = self._tasks.create_task(self._attach_to_servers([address], serve_server))
 
-    def _find_extra_dial(self, server: str) -> ServerAddress | None:
+    def _find_reassignment(self, server: str) -> ServerAddress | None:
         return next((item for item in self._dials.keys() - self._servers[:_SERVER_COUNT] if item.name == server), None)
 
     async def _attach_to_servers(
@@ -139,15 +139,15 @@ class ServerLinks:
                     connection.notify(status)
 
     async def _serve_server(self, readiness: _Readiness, connection: Connection) -> None:
+        peer_name = connection.peer.name
+
         async def handle_message(_: Connection, message: messages.ServerToShard) -> messages.ShardToServer | None:
             match message:
                 case messages.Align():
                     return await self._align_atlas(message)
                 case messages.Solve():
-                    return await self._count_solve(connection.peer.name, message)
-                case messages.ServerStatus(has_other_shard=True) if address := self._find_extra_dial(
-                    connection.peer.name
-                ):
+                    return await self._count_solve(peer_name, message)
+                case messages.ServerStatus(has_other_shard=True) if address := self._find_reassignment(peer_name):
                     self._dials.pop(address).cancel()  # The reassignment rested on an outdated status.
                 case messages.ServerStatus() if not connection.is_closed:
                     readiness.update_connection(connection, message.is_ready)

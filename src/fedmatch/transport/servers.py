@@ -68,7 +68,7 @@ class ServerPool:
         self._latency_seconds = 0.0
         self._probes = ServerProbes()
         self._revocation_digests: dict[str, str] = {}
-        """The revocation digest of each server whose lists this node has adopted. The node may know of further revocations."""
+        """The digest of the lists that this node has adopted from each server. It may know of further revocations."""
 
     @property
     def names(self) -> tuple[str, ...]:

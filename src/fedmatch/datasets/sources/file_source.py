@@ -207,7 +207,7 @@ class FileSource(CellSource):
 
     @property
     def warnings(self) -> tuple[str, ...]:
-        """The warnings name no file, because a dataset stores them and a file's name may be that of a withdrawn donor."""
+        """The warnings name no file, because a dataset stores them and the name may be that of a withdrawn donor."""
         return tuple(dict.fromkeys([*self._warnings, *(text for part in self._parts for text in part.file.warnings)]))
 
     def _sample_columns(self, header: Header, indices: list[int]) -> Array:
