@@ -115,3 +115,47 @@ These are MiB of one copy for 3 million cells:
 | One copy of the values while their source exists | 5 GiB less. Rejected: a steward may delete the source at any time |
 
 That leaves about 21 GiB.
+
+## The byte layout of format 1
+
+| File | Fields |
+|---|---|
+| `DIGEST.values` | `values`, `names`, and `x` and `y` if the source has coordinates |
+| `DIGEST.annotations` | `row differences`, each cell's input row minus the previous one in its segment, and `column NAME` for each annotation |
+
+The digest is an XXH3-128 of the content, and independent of how the file is cut and compressed. A file is a sequence of
+**segments**, then their index, then the index's length and XXH3-64 as two little-endian 64-bit integers.
+
+| Part | Content |
+|---|---|
+| Segment | One field of the partition's cells in one block of input rows. Except for `values`, it is an Arrow IPC stream with zstd. An annotation's text has a dictionary of that segment's values |
+| Segment of `values` | A 64-bit length, and a zstd frame of that many bytes: a MessagePack list with the numpy type and the bytes of four arrays, each as the first byte of every element, then the second, and so on. The arrays are each cell's number of nonzero values; a byte for each value, with the number of skipped features in its low 4 bits and the value minus 1 in its high ones; and the numbers and the values for which those bits are 15 |
+| Index | MessagePack: `format_version` (1), the file's `name`, and `fields`, with four 64-bit integers for each segment: the cells up to its end, its offset, its length and its XXH3-64 |
+
+A block has 1 to 8 million nonzero values, depending on its number of donors, or 2²⁰ rows of another field, so reading and writing need bounded memory
+however the donors are interleaved. A reader also holds 4 bytes for each cell, and verifies each segment before it parses it.
+
+Each version in `catalog/NAME.json` (format 4) has a **manifest**: the features, the value scale, and for each batch its
+partitions, its options with the sample sheet, how its columns were interpreted, whether its cell names are positional, and the hashes of its source files. Long values
+that versions have in common are stored once, in `shared_values`. Replacing
+that file commits an import. Files that no manifest lists are deleted, unless the name has no catalog entry at all, which may
+mean that the catalog is lost.
+
+## Edits and failures in 0.5.0
+
+None of these needs an edit of the policy. A name takes no source that has neither a file and a donor, nor one donor's exact
+cells, in common with it, and no other options except [lineages](../docs/lineages.md#check-the-declaration), unless its dataset
+[has a problem](../docs/governance.md#datasets).
+
+If a source file, a sample sheet or a table of cell metadata exists and its bytes have changed, label transfers, new filtered
+runs and withdrawals are refused with exit code 2, because a corrected label or donor id would be ignored. Repeat
+`site prepare`, or run `site detach-source`. The site compares inodes, sizes and timestamps, and hashes a file once if those
+differ. It never parses it.
+
+| Failure | Result |
+|---|---|
+| A disk is too full | Exit 3, with the space that each disk needs. It is estimated before the first write. Nothing is lost |
+| A kill | The earlier version stays, or the new one is complete. A large preparation [continues](../docs/preparation.md#large-datasets) when it is repeated. Otherwise the next command, or the serving site, deletes the rest |
+| One copy is damaged | Reads use the other. A serving site, `check` and `backup` repair it |
+| Both copies are lost | A serving site imports the source again, and accepts only the same digests. If only annotations have changed, or a withdrawn donor was deleted from the source, runs and exports resume, but releases wait for a repeated `site prepare` |
+| A column is unreadable | The import warns, and stores the others |

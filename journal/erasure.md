@@ -79,3 +79,36 @@ file are included without a change. ZIP was chosen over tar for its checksums an
 
 `tests/site/governance/crash_states.py` copies the site before each `fsync`, `rename`, `mkdir`, `rmdir` and `unlink` of
 a command, which gives the states that a kill can leave without timing. It does not model lost unsynced writes.
+
+## The states of a dataset and the tombstones in 0.5.0
+
+| Problem | Finished runs | Remedy |
+|---|---|---|
+| It has format version 1 or 2 | Export and transfer labels | `site prepare` under the same name |
+| It does not meet the policy's floors | Export | `site prepare` under the same name |
+| A donor was withdrawn, and it has no successor | Export the other donors' cells | Repeat `site withdraw`, or `site prepare` under the same name |
+| Two of its donors have been [linked](../docs/persons.md#later-declarations), and it has no successor | Export | Repeat `site donors link`, or `site prepare` under the same name |
+| An earlier release prepared it, and it [may hold a withdrawn donor](../docs/upgrading.md#persons) | Wait | `site withdraw` from it too, or `site donors clear` |
+| One copy is damaged | Are unaffected, like new runs | None: a serving site repairs it |
+| Both copies are damaged | Wait | A serving site prepares it again from its cells. After an upgrade or a withdrawal, [restore a backup](../docs/backup.md) |
+| It is stored but not in `catalog/` | Export | Restore `catalog/`, repeat `site prepare`, or `site remove-dataset DIGEST` |
+
+| Directory in the node directory | Content |
+|---|---|
+| `removed-runs/` | An empty file for each run |
+| `removed-datasets/` | JSON, named after its SHA-256: the name, digest and preparation time of each dataset |
+| `withdrawn-persons/` | The same: an id of the person, or the tokens from which a restored site has repeated the withdrawal |
+| `withdrawals/` | The same: the rows and hashes of one donor's erased cells in one dataset |
+| `persons/` | The same: one change of the [registry](../docs/persons.md) |
+| `row-donors/` | The same: each cell's donor, if the prepared dataset does not tell them apart |
+
+| Kind | Records | Limits |
+|---|---|---|
+| `denial` | A run, release or table of an atlas that the site has refused, with the researcher, the partner and the reason | A repetition has no entry until the site restarts. A researcher who cannot see a dataset, or a feature of it, sends no request for a run with it |
+| `refusal` | A column or filter that the dataset's cells do not permit | |
+| `policy` | All settings, whenever one has changed. The command prints the changed ones | The serving site writes it within a second, or at its next start. It does not know who made the edit |
+
+| What | When | Exception |
+|---|---|---|
+| A run, as `site remove-run` does | `retention_days` after its end or its last release. By default never | Any stored version of an atlas uses it. `atlas remove` ends that |
+| A superseded dataset, as `site remove-dataset` does | An hour after its successor, if no run refers to it | A server is unreachable, because it may know of a run |

@@ -72,3 +72,22 @@ The first scrubber slept for every file, changed or not, and took the results la
 that was corrupted during an outage stay so for 62 s, at only 440 runs. Now a scan reads all timestamps without sleeping,
 and then pauses for 100 times its CPU time. Changed files alternate with those of the full pass. Both queues start with
 the files whose copies' timestamps differ. Newest first was rejected unbuilt: the open audit segment is always the newest.
+
+## What is verified when in 0.5.0
+
+Put a site's mirror directory on a second disk. It holds a copy of what the site cannot recompute alone or after an
+upgrade: its secret, datasets and their registrations, stored filters, run records, results, received releases, tombstones,
+the audit log and the [write-ahead log](../docs/architecture.md#a-sites-log). A missing, corrupt or outdated copy is replaced from the other one. A run succeeds only once both
+copies of its result are durable. Stored filters have a third copy, in `columns/` and `selections/` of the node directory.
+
+| When | What is verified and repaired |
+|---|---|
+| The site starts | Missing copies, before it connects; datasets in the background |
+| The site serves | Each changed file, and every file once a day; first those of which only one copy has changed. All files of a volume that has been replaced since the start. Except for datasets, this uses at most 2% of a core, so it takes longer at a large site |
+| `fedmatch check` | Every file. It exits with 1 if one was damaged or a run lacks its result or a release. It leaves the repair of datasets to the serving site |
+
+| Event | Effect | Remedy |
+|---|---|---|
+| A directory is empty, and nothing is mounted at its mount point | The site and the commands that write exit with 3 | Mount the volume or a new one, or delete `mount-points` to continue without a volume |
+| A volume is mounted over a directory that the site has used | The same | Move the hidden files to the volume, and delete `mount-points` |
+| A volume is unmounted lazily while the site serves | Writes fail, and runs pause | Mount it again |

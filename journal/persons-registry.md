@@ -77,3 +77,11 @@ three cores of an overloaded machine, where wall times meant little. The prepara
 
 The questions cost one pass over the source for each distinct list of features at the site. They use the prepared datasets' hashes,
 and read stored values only if the source lacks some of a dataset's features.
+
+## The comparison of cells in 0.5.0
+
+The comparison of cells only asks; it never selects cells to erase. It compares exact values on the common features, among
+distinct cells with at least five nonzero values, and asks if two donors share over half of the smaller one. If the source
+and a dataset are nested, as after an edit of only the donor column, one cell under another person suffices. `--unrelated-to` also answers it, unless the two have exactly the same cells. Of a withdrawn person, only hashes over all features remain, so
+a copy that lacks some of their nonzero values is recognised only by its cell names. **A copy under an undeclared pseudonym, with
+other cell names and other values, is not recognised.**

@@ -51,3 +51,16 @@ undisturbed burst took 2.79 s. The slowest status took 0.8 s.
 What remains comes before the gate: each release opens a connection and asks for its run's status. On the six cores, 120 of these took 1.0 core-s at
 the server, two thirds of it in TLS handshakes, and one server's loop already bounds the burst. Limiting a client's handshakes was not built, because it would
 slow the burst's own submits over a long link. A backlog that arrives 2 s before the burst has paid this: on the six cores its ratio was 1.08, against 1.25.
+
+## The rules and their cost in 0.5.0
+
+These jobs read the cell store and the annotations, so they run in further local workers, which take no runs. A site starts one for each
+queue in use, and keeps up to three for 30 s. One that uses no CPU time for the round deadline, at least 10 s, is killed.
+
+New runs go first:
+
+- A job has the CPU priority of a run's result. A large release, and any in a queue of four or more, has the lowest.
+- While a server drives runs, it relays four requests of each researcher at a time. The others wait for up to 10 s.
+
+120 releases that arrive with the burst raised its p95 from 2.4 to 3.7 s, and the slowest status took 0.8 s. They were delivered within 86 s
+(`benchmarks.disturbed_burst --seed 232`, one server, one trial).

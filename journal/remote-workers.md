@@ -88,3 +88,30 @@ TLS and SHA-256 7%, and CRC-32 4%. A run has 14 group commits and 12 calls to a 
 | `BufferedProtocol` instead of `StreamReader`, which saves three copies | 3 to 5 ms with TLS and 3 without, in a test of one run's messages | Taken |
 | Not sending the final state back to the worker that has just returned it | 0.6 MB, an estimated 1.5 ms | Not built. A restarted round can change the session's state while the result waits, so it would need a digest |
 | The site process computes too | Estimated: 1.5 times the rate with one worker, nothing with four | Not built. Its GIL would delay every message |
+
+## Measurements and timeouts of 0.5.0
+
+`make bench-site ARGS="--workers 4 --clients 32 --warm-up 6 --duration 16 --seed 1"` measures a protein site of 3 million cells and 60,000
+meta-cells. These are single measurements on an idle 32-core AMD EPYC, with the site and each worker pinned to a core, and 8, 16 and 32 clients:
+
+| Workers | Runs a minute | Core-seconds a run: site process; workers |
+|---|---|---|
+| 0 | 251 | 0.24 |
+| 2 | 454 | 0.08; 0.26 |
+| 4 | 784 | 0.07; 0.24 |
+
+A worker is ready 3.5 s after its start. For each run it receives 1.6 MB and sends 6.0 MB. Its work grows with the cells, and most of the site
+process's does not, so a small site gains less: at 60,000 cells, both took equally long. Separate machines add the network's CPU time to the site process.
+
+With four workers and 390 runs a minute (`--clients 7 --fault kill`, `freeze` or `cut`), a fault of one delayed one or two runs, by at most 0.9 s
+over the median of 1.0 s. The slowest other run took at most 0.04 s longer than the slowest before the fault. A frozen local worker changed the p95 of
+[the burst](../docs/benchmarks.md#the-burst) by less than its noise (`benchmarks.disturbed_burst`, two trials).
+
+| Failure | Effect |
+|---|---|
+| A worker ends | The site repeats its runs' calls of the current round in another. The server notices only the delay |
+| It is silent for 1 s. A message that is still arriving counts as an answer | The same. Late replies are discarded, and it gets work again when it answers |
+| It is silent for 5 s | The site disconnects it. A local one is replaced, and a remote one is dialled every few seconds |
+| A call takes over 1 s, and three times as long as the last of its kind | A second worker repeats it and those that wait behind it. If that one is faster, the first gets no work for ten times the duration of its call |
+| Four workers fail during one call | The site rejects the call, and the run retries |
+| A block in a remote worker's memory fails its checksum | It is read again |

@@ -58,3 +58,43 @@ one run each. Release 0.4.0 took 101 s to prepare it under a similar load.
 
 Every version reads the source twice, so the time grows with the number of past withdrawals. Sharing one pass between versions would
 help such sites once, and was not built.
+
+## What each format becomes in 0.5.0
+
+| File | Version | Format | From an earlier version |
+|---|---|---|---|
+| `ledger.sqlite` | 4 | SQLite in WAL mode with `synchronous=FULL`; MessagePack records with a CRC-32, of which those of settled runs are written as zlib streams; `PRAGMA user_version` | Its cursors and those of its peers are cleared, so that all records are pulled once more. A server's withdrawals and restrictions become typed records |
+| `log/*.wal`, also in the mirror | 1 | Frames of `FDML`, format version, entry type, run id, the body's length and CRC-32, a CRC-32 of the segment's name and those fields, and a MessagePack body; see [the log](../docs/architecture.md#a-sites-log) | New |
+| `results/RUN` | 3 | `FDMS`, format version, CRC-32, MessagePack body; see [results](../docs/results.md#the-stored-result) | Version 2 is read unchanged. Version 1 takes the pairs and the embedding from the final checkpoint, and is copied to the mirror |
+| `checkpoints/RUN/VERSION`, `releases/RUN/DIGEST`, `columns/` | 3 | The same header. The content of a release has its own version, 4 | Read unchanged; a release keeps its zeros and label scores. The copies of columns that 0.2.0 kept are unused, and deleted with their dataset |
+| `datasets/DIGEST/` | 3 | See [preparation](../docs/preparation.md#stored-format) | Versions 1 and 2 are read unchanged and copied to the mirror, but serve only their finished runs. Each manifest gets a checksum, and loses its copy of the sample sheet |
+| `audit/*.jsonl` | 1 | One JSON object per line, each with `format_version`. The last field, `crc32`, covers the bytes before its comma | The lines of releases before 0.3.0 get their `crc32`. An earlier change of one copy is listed beside the original |
+| `records/RUN`, in the mirror | 3 | The header of a result, and the run's record | Written from the ledger at the first start |
+| `policy.toml` | 3 | `format_version` field; see [governance](../docs/governance.md) | Read unchanged. It allows `mix_lineages` only if it says so |
+| `catalog/*.json`, also in the mirror | 4 | `format_version` field; see [cell store](../docs/cell-store.md#format) | Each dataset gets its manifest when its source is imported |
+| `cells/NAME/` | 1 | See [cell store](../docs/cell-store.md#format) | Imported from the source |
+| `atlases/RESEARCHER.NAME.VERSION.DIGEST`, `alignments/` | 3 | The header of a result, and the site's part of an [atlas](../docs/atlas.md) or its alignment | |
+| `selections/RUN` | 3 | The header of a result, and the meta-cells that the run's filter selects | |
+| `secrets/site` | 3 | The header of a result; see [governance](../docs/governance.md#the-sites-secret) | |
+| `mount-points` | 3 | The header of a result, and the mount points of a site's volumes. No backup has it | |
+| Tombstones and the registry | 1 | See [governance](../docs/governance.md#tombstones). `suspicions/` has the migration's [suspicions](../docs/upgrading.md#persons) and those that the steward has cleared | Read unchanged, also `deferred-searches/` and `undecided-searches/`. A request in `pending-withdrawals/` is completed |
+| Backups | 3 | See [backup](../docs/backup.md#format) | Versions 1 and 2 are restored and migrated |
+| `node.toml`, `servers.toml`, `policy-key.toml`, `cluster.json`, `generated.json`, the inventory | 1 | `format_version` field. `servers.toml` and `policy-key.toml` also have `crc32` | A `servers.toml` of 0.3.0 has no checksum |
+
+| The source | Result |
+|---|---|
+| Has the prepared cells. The rows or files of withdrawn donors may be deleted | It is imported, with its present annotations |
+| The same, but its donor ids or its sample sheet were edited | It is imported with the prepared ids, and counts as [changed](../docs/cell-store.md#a-changed-source) |
+| Is missing, or has other cells | The dataset serves runs, exports and accepts withdrawals. Labels, filters, genes, a site report's annotations and a successor wait until the source is back, or until you repeat `site prepare` |
+
+| Two donors of different datasets have | Result |
+|---|---|
+| Exactly the same cells; or one id and mostly the same cells; or one id and the same cell names in the same files | One person |
+| Mostly the same cells under other ids, as a pool has; or the same cell names. One dataset may also lack donors | Two persons, each suspected to be the other |
+| Only one id | Two persons. The log names them; run `site donors link` for each who is one person |
+
+Two datasets without stored cells are compared only if they have the same features. If a later version of a name has a donor's cells
+under another id, that id counts.
+
+Earlier withdrawals stay in force. Their ids are withdrawn in the cohort `default`, and in each old dataset's cohort unless it has
+another person with that id. A site that is restored from before such a withdrawal still repeats it from the servers' tokens.

@@ -25,3 +25,24 @@ process that holds 40 runs. These choices come from reasoning and tests, not fro
 - Revocation lists are distributed by the operator. Servers could push them, since they are signed.
 - A signature has no trusted timestamp. Verifying old records with `require_current=False` therefore also accepts a
   new signature from a revoked key; new requests must use the default.
+
+## Revocation in 0.5.0
+
+`revoke` covers every certificate issued to the name, and their renewals, which share all but the last 64 bits of the
+serial number. The list has no expiry of its own.
+
+Nodes pass their lists to their peers: before the first message of each connection, and within about two seconds of a change.
+A client gets them before a server's next reply. The receiver verifies the CA's signature and keeps the union, so a restored
+node regains its revocations from the first peer that has them. **Install the list yourself** on nodes and clients of 0.3.0 or
+earlier, and on any node that may reach only the revoked peer.
+
+| Where the list has arrived | Effect |
+|---|---|
+| Any node or client | Its connections to the revoked peer end within two seconds |
+| A site | It sends nothing more for an unfinished run that the certificate submitted. The run ends as `refused` or `failed`. Succeeded runs are kept, and can be replayed |
+| A site | It sends nothing to a revoked partner, and their runs pause. A server of 0.3.0 must have the list too |
+| A site | It keeps its result if a server without the list accepts `run remove` after the revocation, by the clocks of that server and the CA. A server of 0.3.0 records no time, which counts as after |
+
+A revocation cannot be undone. `install-crl` refuses a list that lacks one of the node's revocations or comes from another
+CA, and an older `crl.pem` that is copied into the directory removes none. After you restore the CA from a backup, give it
+the revocations that it has lost:
