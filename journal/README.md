@@ -2,43 +2,195 @@
 
 One file for each design decision: the problem, the options that were tried with their numbers, and the choice. Figures
 here date from the decision; the current ones are in [benchmarks](../docs/benchmarks.md) and
-[accuracy](../docs/accuracy.md). `experiments/` holds the code of rejected designs.
+[accuracy](../docs/accuracy.md). Within a subject, a later entry can replace a part of an earlier one.
+[`experiments/`](experiments/) holds the code of rejected designs.
 
-| Area | Entries |
-|---|---|
-| Reference | [The baseline commit](baseline.md), [the accuracy measure](synthetic-accuracy-measure.md), [the synthetic generator](synthetic-generator.md), [simulated tissue](synthetic-tissue.md), [the real-data benchmark](accuracy-benchmark.md), [the accuracy of version 3](version-3-accuracy.md), version 1 against its targets: [accuracy](version-1-accuracy.md) and [speed](version-1-speed.md) |
-| Input | [Readers](input-readers.md), [built-in links](input-links.md), [classifying columns](input-columns.md), [further misreads](input-misreads.md) |
-| Preparation | [Meta-cell purity](prepare-purity.md), [scale](prepare-scale.md), [donors](prepare-donors.md), [contributor floor](prepare-floors.md), [differencing](prepare-differencing.md), [noise and caps](prepare-noise.md), [equal weights for donors](donor-weights.md), [preparing from a sample](prepare-sampling.md), [its speed](prepare-speed.md), [the first compilation](first-compilation.md) |
-| Method | [Populations, and the choice of the defaults](method-tuning.md), [support, the verdict and `match_score`](method-support.md) |
-| Lineages | [Calls, the restricted run and two filters](method-lineages.md), [declarations, local cells and the simulator's genes](lineages-interface.md) |
-| Method, version 1 | [The refinement loop](method-refinement.md), [from pairs to cells](method-finish.md), [confidence](method-confidence.md), [site-only populations](method-site-only.md), [the verdict](method-verdict.md) |
-| Assignment | [The auction](assignment-auction.md), [the scan kernel](assignment-kernel.md), [pruning](assignment-pruning.md), [ties](assignment-ties.md), [a faster lead shard](assignment-speed.md), [int8 products and batches](assignment-int8.md), [the kernel cache](kernel-cache.md) |
-| Speed | [The roofline](speed-roofline.md), [CPU time and memory at the sites](speed-sites.md), [steps and bytes of the rounds](speed-rounds.md), [the precision of their arrays](wire-precision.md), [the cell-level result](speed-cells.md), [admission and order at a site](site-admission.md), [worker processes](site-workers.md), [32 idle cores](speed-32-cores.md), [scans on several shards](speed-fan-out.md), [queues and flushes](speed-queues.md), [the server's work](speed-relay.md), [shared shards, overload and history](server-load.md), [many machines](scale.md), [version 3 on 50 to 500 machines](scale-machines.md), [the burst on 60 machines](burst-on-machines.md), [version 2 against version 1](speed-version-2.md), [version 3 against version 2](speed-version-3.md), [version 4 against version 3](speed-version-4.md) |
-| Protocol | [State machines](protocol-state-machines.md), [who decides the outcome](protocol-outcome.md), [ledger catch-up](ledger-catch-up.md), [one catch-up rule](catch-up-rule.md), [three servers for each run](scale-placement.md), [nodes that hang](protocol-stalls.md) |
-| Custody | [One mirrored store](mirrored-store.md), [damaged and lost datasets](dataset-integrity.md), [removal, withdrawal and backup](erasure.md), [verified backups](backup-verification.md), [a check through the documented commands](user-check.md) |
-| Privacy | [Measuring disclosure](privacy-measurements.md), [columns that describe donors, edits and masks](release-attributes.md) |
-| Transport | [Framing](transport-framing.md), [certificates](transport-certificates.md), [DNS, the pool and other Python builds](transport-environments.md) |
-| Fault tests | [The simulator](simulator.md), [the checker](faults-checker.md), [requests, removals and stalls](faults-requests-and-stalls.md), [bugs found](faults-bugs.md), [changes of servers](faults-membership.md) |
-| Upgrades | [Stored results and upgrades](upgrades.md) |
-| Results | [Pooling](release-pooling.md), [labels](release-labels.md), [delivery](release-delivery.md), [imputation](release-imputation.md), [export](release-export.md), [report and dashboard](pages.md) |
+## Baselines and simulated data
 
-## Release 0.5.0
+- [The baseline commit](baseline.md)
+- [The accuracy measure](synthetic-accuracy-measure.md)
+- [The synthetic generator](synthetic-generator.md)
+- [Simulated tissue](synthetic-tissue.md)
+- [The real-data benchmark](accuracy-benchmark.md)
+- [Version 1 against its accuracy targets](version-1-accuracy.md)
+- [Accuracy of version 3](version-3-accuracy.md)
 
-| Area | Entries |
-|---|---|
-| Input | [Declared scales](input-declared-scales.md), [declared columns](input-declared-columns.md), [ordinary files](ordinary-files.md), [row numbers as names](positional-cell-names.md), [the size of the readers](input-size.md) |
-| Custody | [The cell store](cell-store.md), [the registry of persons](persons-registry.md), [their migration](store-migration.md), [who publishes an erasure](publication.md), [the table of messages](egress-table.md) |
-| Matching | [Mixing within a lineage](prepare-lineage-mixing.md), [traces of a lineage](lineage-traces.md), [conflicting links](conflicting-links.md), [types and regions](filter-kinds.md) |
-| Results | [The quality of genes](gene-quality.md), [label scores](label-scores.md), [profiles and the kinds of release](release-profiles.md), [level factors](release-levels.md) |
-| Replication | [What a status may report](status-quorum.md), [the ledger's total](ledger-total.md) |
-| Atlas | [Design](atlas-design.md), [consensus](atlas-consensus.md), [embedding](atlas-embedding.md), [quorums](atlas-quorums.md) |
-| Speed | [Where the time goes](where-the-time-goes.md), [the server's event loop](burst-server.md), [a site's log](site-log.md), [round trips and the server](speed-messages.md), [fewer products for each cell](speed-candidates.md) |
-| Many machines | [Remote workers](remote-workers.md), [releases beside runs](release-priority.md), [slow servers and many links](slow-servers.md), [40,000 links](many-links.md), [a list while a hospital is offline](partial-lists.md), [what a server keeps](server-disk.md) |
-| Large sites | [Commands on 30 million cells](large-results.md), [a site's disk](retention.md) |
-| Tests | [Races, and faults outside the model](test-races.md) |
+## Input and links
+
+- [Input readers](input-readers.md)
+- [Classifying columns](input-columns.md)
+- [Misreads that survived the column classification](input-misreads.md)
+- [Proving or declaring the value scale](input-declared-scales.md)
+- [Columns without evidence need the panel file](input-declared-columns.md)
+- [Ordinary files: metadata first, and a question where there is none](ordinary-files.md)
+- [Cell names that are positions](positional-cell-names.md)
+- [How small the readers can be](input-size.md)
+- [Built-in links](input-links.md)
+- [Links must not contradict the built-in table](conflicting-links.md)
+
+## Preparation
+
+- [Meta-cell purity](prepare-purity.md)
+- [Preparation at scale](prepare-scale.md)
+- [Preparing from a sample](prepare-sampling.md)
+- [The preparation's CPU time](prepare-speed.md)
+
+## Floors, noise and disclosure
+
+- [Donor floor and donor correction](prepare-donors.md)
+- [The contributor floor](prepare-floors.md)
+- [Differencing between preparations](prepare-differencing.md)
+- [Donor-keyed noise and caps](prepare-noise.md)
+- [Equal weights for donors](donor-weights.md)
+- [Mixed and local lineages](prepare-lineage-mixing.md)
+- [Measuring disclosure](privacy-measurements.md)
+- [Columns that describe donors, edits, and a filter's mask](release-attributes.md)
+- [Hiding one donor in tables of population means](release-levels.md)
+- [One table of the messages that a site sends and answers](egress-table.md)
+
+## The method
+
+- [The second method: calibrated links, low capacity cost and a lineage vote](method-tuning.md)
+- [Support and the verdict of the second method](method-support.md)
+- [Lineage calls](method-lineages.md)
+- [Declarations, local cells and the simulator's genes](lineages-interface.md)
+- [Traces of a lineage, unchecked runs and unknown meta-cells](lineage-traces.md)
+- [A filter states whether it selects types or a region](filter-kinds.md)
+
+## The method of 0.1.0, since replaced
+
+- [The refinement loop](method-refinement.md)
+- [From meta-cell pairs to cells](method-finish.md)
+- [match_score](method-confidence.md)
+- [Site-only populations](method-site-only.md)
+- [The verdict](method-verdict.md)
+
+## Assignment
+
+- [The auction, its certificate and its scan pool](assignment-auction.md)
+- [The scan kernel in plain numba](assignment-kernel.md)
+- [Pruning scans by block or by single target](assignment-pruning.md)
+- [Identical vectors in the auction](assignment-ties.md)
+- [A faster lead shard](assignment-speed.md)
+- [Cheaper solves: int8 products, batches, and one shard for each solve](assignment-int8.md)
+
+## Releases, results and reports
+
+- [Releases: pooling and transport](release-pooling.md)
+- [Labels that reveal no cell](release-labels.md)
+- [The score of a transferred label](label-scores.md)
+- [Imputing genes from pooled values](release-imputation.md)
+- [Telling the receiver which imputed genes to use](gene-quality.md)
+- [Profiles of all genes and markers](release-profiles.md)
+- [Delivering a release: encryption and speed](release-delivery.md)
+- [Export of 3 million cells](release-export.md)
+- [Commands on 30 million cells](large-results.md)
+- [The run report and the dashboard](pages.md)
+
+## Atlas
+
+- [The atlas: record, driver and releases](atlas-design.md)
+- [The atlas's consensus, and the warning of swapped labels](atlas-consensus.md)
+- [One embedding for all sites of an atlas](atlas-embedding.md)
+- [The catch-up rule for atlases](atlas-quorums.md)
+
+## A site's storage
+
+- [One mirrored store](mirrored-store.md)
+- [Damaged and lost datasets](dataset-integrity.md)
+- [One write-ahead log for a site](site-log.md)
+- [The cell store](cell-store.md)
+- [A site's disk](retention.md)
+- [Backups that are verified](backup-verification.md)
+
+## Persons and erasure
+
+- [Removal, withdrawal and backup](erasure.md)
+- [What a withdrawal covers](withdrawal-coverage.md)
+- [Persons are declared, not inferred](persons-registry.md)
+- [Only the serving process publishes, and names have generations](publication.md)
+
+## Upgrades
+
+- [Stored results and upgrades](upgrades.md)
+- [Migrating old sites into the store and the registry](store-migration.md)
+
+## Protocol and replication
+
+- [The shape of the round protocol](protocol-state-machines.md)
+- [Who decides a run's outcome](protocol-outcome.md)
+- [Catching up between ledgers](ledger-catch-up.md)
+- [A total of the ledger's checksums, and typed records](ledger-total.md)
+- [One catch-up rule](catch-up-rule.md)
+- [Two levels of catch-up, held in memory](catch-up-levels.md)
+- [One rule for what a status may show](status-quorum.md)
+- [A list while a hospital is offline](partial-lists.md)
+- [Three servers for each run](scale-placement.md)
+- [What a server keeps of a finished run](server-disk.md)
+- [The special cases of replication in 0.5.0](replication-rules.md)
+
+## Transport
+
+- [One WebSocket for arrays, control messages and heartbeats](transport-framing.md)
+- [Identity, renewal and revocation](transport-certificates.md)
+- [DNS, the HTTPS pool and other Python builds](transport-environments.md)
+
+## Scheduling and workers
+
+- [Nodes that hang instead of failing](protocol-stalls.md)
+- [Admission and order at a site](site-admission.md)
+- [Fair queues and fewer sequential flushes](speed-queues.md)
+- [Shared shards, overload and a long history](server-load.md)
+- [Slow servers, many links, and restarts while a server is down](slow-servers.md)
+- [Worker processes](site-workers.md)
+- [Remote workers](remote-workers.md)
+- [Releases beside runs](release-priority.md)
+- [The limits and timeouts of 0.5.0](scheduling-rules.md)
+
+## Speed of a run
+
+- [The roofline of a run and of a burst](speed-roofline.md)
+- [Where the burst's time goes](where-the-time-goes.md)
+- [CPU time and memory at the sites](speed-sites.md)
+- [Fewer steps, bytes and cycles in the rounds](speed-rounds.md)
+- [How many bits the rounds' arrays need](wire-precision.md)
+- [The cell-level result](speed-cells.md)
+- [Fewer products for each cell](speed-candidates.md)
+- [One solve per shard, or scans on several shards](speed-fan-out.md)
+- [The server's work for a run](speed-relay.md)
+- [Fewer round trips, and the server's work again](speed-messages.md)
+- [The burst's critical path: the server's event loop](burst-server.md)
+- [The burst and a single run on 32 cores](speed-32-cores.md)
+- [The kernel cache](kernel-cache.md)
+- [The first `match` after installing](first-compilation.md)
+
+## Speed of each release
+
+- [Version 1 against its speed targets](version-1-speed.md)
+- [The burst of version 2 against version 1](speed-version-2.md)
+- [The burst of version 3 against version 2](speed-version-3.md)
+- [What the fixes of 0.4.0 cost in the burst](speed-version-4.md)
+
+## Many machines
+
+- [From one machine to 1,000](scale.md)
+- [Version 3 on 50 to 500 machines](scale-machines.md)
+- [The burst on 60 one-core machines](burst-on-machines.md)
+- [400 sites and 100 servers, before their one test on 1,000 machines](many-links.md)
+- [1,000 machines](thousand-machines.md)
+
+## Tests
+
+- [The mechanism and the checks of each promise](promise-checks.md)
+- [The protocol simulator](simulator.md)
+- [The fault experiment and its checker](faults-checker.md)
+- [Extending the fault check to requests, removals and stalls](faults-requests-and-stalls.md)
+- [The fault check with changes of servers](faults-membership.md)
+- [Bugs that the fault tests found](faults-bugs.md)
+- [A check through the documented commands](user-check.md)
+- [Tests that raced a real run, and faults outside the model](test-races.md)
+- [Tests of open bugs and loosened limits](known-issue-tests.md)
 
 ## Bugs
 
-Each file in [`bugs/`](bugs/) has one bug: who found it, how it showed, its cause, the fix or the failed attempts, and its
-test. [What a withdrawal covers](withdrawal-coverage.md) records the rule behind several of them, and
-[the tests of known issues](known-issue-tests.md) the limits that earlier changes had loosened.
+[The index of bugs](bugs/README.md) lists one file for each: how it was found, its cause, the fix or the failed attempts, and its test.
