@@ -50,7 +50,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 
 ## The method
 
-- [The second method: calibrated links, low capacity cost and a lineage vote](method-tuning.md)
+- [The second method: calibrated links, low capacity cost and a lineage vote](method-tuning.md), [the exact rules of version 5](method-version-5.md)
 - [Support and the verdict of the second method](method-support.md)
 - [Lineage calls](method-lineages.md)
 - [Declarations, local cells and the simulator's genes](lineages-interface.md)

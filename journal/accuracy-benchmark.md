@@ -31,3 +31,34 @@ The metrics equal those computed from the exported files of `fedmatch match`, to
 | `few-links` | 96% of the runs with 12 or more links succeed; on `codex_spleen_stvea`, 90%, 70% and 50% with 12, 16 and 20 |
 | `order` | Row order changes accuracy by up to 0.048, cell names by 0.049 and the seed by 0.017 |
 | `scales` | The range over the scales is 0.07 to 0.24, with z-scored and min-max values usually lowest. `codex_spleen_stvea` fails as CLR |
+
+## The parts in release 0.5.0
+
+| Part | Cases | Targets |
+|---|---|---|
+| `real` | The ten real datasets, with and without declared lineages | From protein to RNA, mean accuracy 0.77 and macro recall 0.70 on the nine with a peer; `mibi_breast` 0.78, with at most 20% wrong. No dataset below its best peer, or 0.01 below the reference in either direction. No failed run, and at most 3% of the cells of shared types unmatched |
+| `overlap` | Subset files of each real dataset: one of its three largest lineages at one site or at both, the dominant lineage missing or reduced 20-fold, and T + B against T + myeloid | With declared lineages, at most 2% of the runs give over 25% of a site's cells a wrong lineage. Half of the runs with a common lineage succeed |
+| `undeclared` | The same files without declarations | At most 5% of the runs are that wrong |
+| `one-too-many`, `one-too-few` | The same files. Each site also declares its tissue's largest absent lineage, or omits a random one of several | None |
+| `traces` | One site has 1% or 3% stray cells or doublets of a large lineage, which is half of the other site. Undeclared, declared without that lineage, and declared with it | No run gives over 25% of a site's cells a wrong lineage |
+| `dim-markers` | The markers of the largest lineage, or of all, at 30% to 3% of their signal, against RNA with and without that lineage | The same |
+| `filters` | The same selections, but for the reduction, as filters on the whole datasets | Those of `overlap` |
+| `wrong-links` | 5, 6, 8, 12, 20 or all links, which are shuffled, or whose gene names, gene values or marker values are permuted. About 360 runs for each count | At most 1 run in 100 succeeds, for each count and each kind |
+| `few-links` | Random subsets of 5 to 20 correct links | 90% of the runs with 12 or more succeed |
+| `order` | Shuffled rows, rows sorted by label, renamed cells, and three seeds | Accuracy changes by at most 0.02 |
+| `scales` | The linear protein datasets as counts, with a random gain for each marker, z-scored, min-max scaled, arcsinh, z-scored arcsinh and CLR | Accuracies within 0.03 of each other |
+| `tissue` | The tissue scenarios, seeds 1 to 5 | `imaging`, `tumour` and `carcinoma` succeed. No run gives over 25% of a site's cells a wrong lineage |
+| `donors` | `imaging`, `tumour`, `carcinoma`, `mibi_breast` and `mibi_dcis`, with and without the floor of 3 donors; the last two also with two T-cell filters | No run fails under the floor, and 95% of the selected cells are matched |
+| `floor` | The protein cells of `mibi_breast` and `mibi_dcis` with all or a third of the RNA of `mibi_dcis`, under the default policy and without a floor. Three site secrets, the built-in links, and released labels in both directions | No run fails. The floor costs at most 0.02 in coverage, lineage accuracy and wrong lineages of the protein cells, and 0.03 in those of the RNA cells; 0.06 in the protein cells' type accuracy and in carcinoma that is labelled as normal; and 0.15 in any run's Spearman correlation of the donors' CD4 shares |
+| `atlas` | 13 consortia of real datasets that are [divided among sites](../docs/atlas.md#accuracy) | The consensus gains 0.05 over the mean partner and loses nothing against the best. Its score has an AUROC of 0.77. 95% of swapped labels are flagged. In `mibi_dcis`, the embedding loses at most 0.02 in purity, mixes the modalities at 0.55 and transfers labels at 0.90 |
+| `large-tumour` | `simulate --cells 1000000 --scenario tumour --seed 3` with the floor of 3 donors, declared and undeclared | Declared runs succeed. No run gives over 10% of a site's cells a wrong lineage |
+| `held-out` | The paired scenarios, seeds 101 to 103, for evaluation only | At most 0.01 below the reference |
+| `independent` | A second generator with continuous intensities, negative binomial counts and a random tree of types; up to 100,000 cells | The same |
+| `tuning` | The paired scenarios, seeds 1 to 3. It runs only when named | The same |
+
+`held-out`, `tuning`, `donors`, `floor` and `large-tumour` prepare their sites with the donor column, a floor of 3 and mixing, as a site does. The other
+parts prepare as `fedmatch match` does. `filters`, `tissue`, `donors` and half of `wrong-links` declare lineages too.
+Declarations come from the scoring labels. A simulated site has 20,000 cells. With `--cells` above 200,000, a paired scenario
+runs once for each of two biologies.
+
+The *reference* has the figures of this release, in `benchmarks/accuracy/reference.csv`; `--update-reference` replaces them.

@@ -137,3 +137,22 @@ They take 6 to 8 s together, against 15 s for the old solver's. The slowest with
 In the `site_only` test case, the share of such cells that stay unmatched jumps between 64%, 77% and 87%, because populations are judged
 as a whole. Over 16 seeds it was 64% once before these changes and four times after them, with means of 0.83 and 0.81. So few seeds do
 not show whether that is a loss. The test's own seed is now among the four, and is marked as an expected failure.
+
+## The steps in release 0.5.0
+
+1. **Index.** Recursive 2-means orders each side into blocks of at most 128 nearby vectors.
+2. **Initial prices.** Subsamples of an eighth or more are solved recursively, and one of at most 1,000 on a stored matrix. A
+   column's first price is its best offer from the subsample's rows.
+3. **Candidate scans.** Each vector caches up to 16 good partners and an estimated bound on all others. A bound around the
+   block centroids selects the vectors that have to be scored. Here it is tightened as far as a sample of the rows allows.
+4. **Auction.** Rows and columns bid in short alternating passes, on their cached candidates. Later passes first rescan
+   the unmatched bidders. The auction ends when few remain. If it stalls, the bid increment grows for a while.
+5. **Identical vectors.** Six or more copies form a class. As bidders they take their best targets in one joint bid. As
+   targets only the cheapest is visible, so a bid competes with the next best different vector.
+6. **Refinement.** Each pair's weight is divided so that both vectors are equally far from their best alternatives. The
+   remaining bidders are matched with each other on a stored matrix.
+7. **Certificate.** One scan with the exact bound computes feasible duals. If the gap is too large, the auction continues
+   against the same duals. If that is not enough, all candidates are scanned again, which is a repair.
+
+A shard divides every scan among `thread_count` threads, by default one for each core up to 8. It uses only as many as
+its machine has idle cores when the solve starts.

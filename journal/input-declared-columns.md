@@ -34,3 +34,40 @@ for one marker at 75% or three at 50%, whether or not it resembles the others.
 
 Shuffled cells without a batch column stay undecidable if most values are zero anyway: a cell type that lacks the same markers
 gives the same matrix. The test with 80% zeros remains an expected failure.
+
+## The rules in release 0.5.0
+
+A numeric column is a **marker** if it is a [known one](../docs/input.md#links) or its variant, follows the known markers' header convention
+(`ITLN1: Cell: Mean`), has a feature type or an FCS stain, or is a variable of a matrix without annotations. Controls
+(`DAPI`), sample barcodes and [imputed genes](../docs/results.md#formats) are dropped. Gates (`CD3+`) and names for shape, position,
+study design or results are annotations. Any other column is unknown, as is a marker with the values of a gate or a serum level.
+
+On the RNA side, every numeric column is a **gene**, except control probes and annotations (`nCount_RNA`). Among a table's first
+and last 64 genes, a column is unknown if it stands apart or has unlike values, as a clinical score has.
+A score with many levels directly beside the genes is read as a gene.
+
+**One column for each marker** is used. The whole cell is preferred to nucleus, cytoplasm and membrane; the mean to median and
+sum; raw to transformed values; pulse area to height; and compensated to uncompensated values.
+
+**Cell ids** come from a name such as `Cell ID`, or a first column that is unnamed or has distinct text; otherwise rows count from 0.
+Ids that restart in each image get it as a prefix. **Coordinates** are the centroid, global before local, or the
+bounding box's centre.
+
+### Names
+
+If `var_names` are Ensembl ids, numbers or detectors, names come from a `var` column such as `marker` or `gene_symbols`, or the
+one with the most symbols. Otherwise the ids stay.
+
+Repeated features become `CD4`, `CD4 (2)`, and repeated cells `a`, `a-1`. A link to a repeated gene covers all its columns, also
+`CD4-1`.
+
+### Feature types
+
+Each side reads the features of its type. Types come from a column `feature_types` or `modality`, any column with 10x's terms, or
+tags such as `ADT-CD3`. Peaks and hashtags (`HTO_1`, `Donor1`) are dropped; drop hashtags with other names, such as `Tonsil`,
+yourself. These need `--drop-feature` or `--keep-feature`, or for genes in `match`, `--rna-drop-feature` or `--rna-keep-feature`:
+
+- Antibodies in a numbered series of no protein: `HC_01`, `HC_02`.
+- A name without a type that can be a gene or an antibody (`CD22`), as after an outer join.
+- Genes with three or more names that only antibodies have (`CD45RA`), because `CD4` can then be either.
+- Genes of two species: `GRCh38_CD4`, `mm10___Cd4`.

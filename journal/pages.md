@@ -107,3 +107,16 @@ into its tiles. Candidates are chosen by name, and one is dropped if the boundin
 51,496 cells of `mibi_breast` is unmatched. A category in place of NaN in every export would break programs that use the
 documented `isna()`, and a second label column would double each transferred column. `match` and `annotate` take
 `missing_label` instead.
+
+## Rules in release 0.5.0
+
+Maps are coloured by the newest transferred label, else by `--label-column`, else by match status. The 28 most frequent
+labels get their own colour and thumbnail. A label's name determines its colour, unless another label on the page has
+taken that one; up to 10 or 20 labels use only that many, more distinct colours. Grey means no label or no match. Where cells share a pixel, a map shows a random one of them. Above a million cells, the maps
+and thumbnails show a random million; the tables count all.
+
+Fields of view that share their coordinates are drawn side by side at one scale, with captions. The report looks for them in the donor
+column and in the source's columns with names such as `fov`, `image`, `roi`, `sample`, `slide`, `library_id` or `patient`.
+It ignores a column whose values already lie side by side, like the tiles of a stitched slide. If cells still collide,
+it searches the first 30 other columns for one whose values separate them. Without one, the cells are drawn as one image. The page
+warns if there are further columns, or if the annotations cannot be read.

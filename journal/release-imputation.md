@@ -44,3 +44,19 @@ was not measured. The sender smooths only once for the same reason; a second pas
 
 The margin over the label mean is small. With 6,310 cells and 11 labels, labels explain most of what protein predicts,
 and the variants were chosen on these same two cases.
+
+## Bias and noise in release 0.5.0
+
+Imputed values carry the bias of the [caps](../docs/preparation.md#contributor-floor) and, with a donor floor,
+[noise](../docs/preparation.md#noise). Neither averages out over the cells of a population, so do not interpret small differences
+between populations. The figures are for a simulated site of 20,000 cells and 8 donors, and genes in over 5% of its cells
+(`experiments/donor_noise.py`). The noise grows with the differences between donors, and falls with their number.
+
+| Error | Median | 90th percentile |
+|---|---|---|
+| A gene's mean is too low, with 10 cells in a meta-cell | 10% | 12% |
+| The same with 50 cells | 3% | 7% |
+| Noise in the mean of one of 16 clusters, where that is above 0.1 | 7% | 19% |
+
+With few donors or cells, the noise can reach half of a gene's signal over all meta-cells, and more in one small population. The four
+RNA donors of `mibi_dcis` give a median of 24%.

@@ -72,3 +72,38 @@ Mean accuracy over seeds 1 to 3 at 20,000 cells, each row adding to the one abov
 At a million cells, seed 1 gives 0.764 (`balanced`) and 0.759 (`shifted`). Link correlations run from -0.07 to 0.69.
 One mismatch remains: the leading marker eigenvalue is 5 to 6, so the simulated panel is less dominated by one axis
 than the real ones.
+
+## The model in release 0.5.0
+
+`--seed` selects a *biology* as well as the cells: type proportions, gene programs, link strengths, which links are
+useless, and noise levels. The panel and the hierarchy of types are the same in every biology.
+
+| Part | Model |
+|---|---|
+| Types | 24 nested T, NK, B, monocyte and dendritic types, seven of them at about 0.3% to 1%. Their marker levels are model-written from common gating conventions; do not use them for annotation |
+| Shared state | The type, a position on a trajectory towards a related type, and 6 continuous factors |
+| Private variation | For each modality: 3 factors, noise per feature, a size factor, and batch effects for 8 donors |
+| Markers | Poisson counts of a log-linear signal, background, and up to 6% spillover from adjacent channels |
+| Linked genes | Real symbols. They follow their marker in part; most per-cell correlations are 0.05 to 0.5. Of the 30, two are anticorrelated and two are unrelated (16 in `weak`) |
+| Lineage genes | 43 real symbols from the tables of [lineages](../docs/lineages.md), none of them linked, at model-written levels of 0.1 to 1 count for each cell, over ambient counts |
+| Other genes | `GENE0030` to `GENE4999`, in 56 regulated programs of 60 genes and 8 housekeeping programs |
+| Positions | Follicles 500 micrometres apart, with types in rings from the germinal centre outwards |
+
+The sites of `fedmatch cluster up` share one biology and declare their lineages. Each has its own donors, cells and composition, so any protein
+site can be matched with any RNA site, and no cell occurs at two sites.
+
+### Tissue
+
+The tissue scenarios add fibroblasts, endothelial and tumour cells, six linked markers for them, and the following.
+The strengths are [calibrated](synthetic-tissue.md) on `mibi_breast` and `codex_spleen_stvea`.
+
+| Part | Model |
+|---|---|
+| Positions | 24 images, three for each donor except in `carcinoma`. Cells lie on a lattice of 10 micrometres, in patches of one lineage. Rows are in image order |
+| Composition | Lineages vary between donors and between sites, with log standard deviations of 0.4 and 0.5 |
+| Spillover in space | On average 28% of a cell's signal comes from its four neighbours |
+| Staining | A gain for each donor and marker, each image, and each image and marker; a background for each image and marker |
+| Autofluorescence | One spectrum over the markers, with a brightness for each cell |
+| Failed antibodies | Five markers have no specific signal, and any other fails in a donor with a probability of 4% |
+| Tumours | Each donor's differs in half of the markers and gene programs, with a log standard deviation of 1.2 |
+| Donor effects by lineage | In the RNA of `carcinoma`, each gene program has one for each donor and lineage, with a log standard deviation of 0.6. The lineages' shares vary between donors by 0.8 |

@@ -53,3 +53,8 @@ def test_relative_links_name_existing_files_and_headings():
     assert ROOT / "README.md" in paths
     broken_links = [f"{path.relative_to(ROOT)}: {link}" for path in paths for link in find_broken_links(path)]
     assert not broken_links, "\n".join(broken_links)
+
+
+def test_index_links_every_page():
+    index_path = ROOT / "docs" / "README.md"
+    assert {path.name for path in index_path.parent.glob("*.md")} <= {index_path.name, *list_relative_links(index_path)}
