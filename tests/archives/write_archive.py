@@ -4,7 +4,7 @@ Run it with the Python of the release, which the script uses only through its co
 
     PYTHON tests/archives/write_archive.py tests/archives/VERSION.tar.xz
 
-The data is synthetic, and the keys protect nothing.
+The scenarios are those of release 0.4.0. The data is synthetic, and the keys protect nothing.
 """
 
 import json

@@ -55,7 +55,7 @@ def plant_markers(cells):
 
 
 def iterate_segments(content):
-    """Yield the field and the bytes of each segment of a partition's file, as docs/cell-store.md describes it."""
+    """Yield the field and the bytes of each segment of a partition's file, as journal/cell-store.md describes it."""
     index_length = int.from_bytes(content[-16:-8], "little")
     for field, records in msgspec.msgpack.decode(content[-16 - index_length : -16])["fields"].items():
         for _, offset, length, _ in np.frombuffer(records, "<u8").reshape(-1, 4).tolist():

@@ -1,7 +1,7 @@
 """The file of a partition: segments, then their index, then the length and the checksum of that index.
 
 A segment holds one field of consecutive cells. It is verified before it is parsed, and no file stays open between
-two segments, so the number of partitions is not limited by that of the file descriptors. See docs/preparation.md.
+two segments, so the number of partitions is not limited by that of the file descriptors. See docs/cell-store.md.
 """
 
 import os
