@@ -74,7 +74,7 @@ into the product:
 | Score blocks leave without an audit entry | 504 in 8 runs |
 | The driver does not store its commits | **0** at first: the only check compared announcements with the disk after a kill, which few of the faults are. A new check orders ledger writes and sends: 182 in 8 runs |
 
-## Defects chosen by an independent reviewer
+## Defects chosen by an independent model
 
 A model that wrote neither the system nor the checks planted each defect alone, in a copy of a36e864. Each experiment
 had 4 sites, 12 runs in flight and seed 0. Every violation that was printed names the defect's effect. The control, with
@@ -113,11 +113,11 @@ covers all 36 pairs of fault kind and role in mid-round. [faults-bugs.md](faults
 | First version | 0 | 300 | 714 | One lost run and one stale status, besides false reports |
 | After the fixes | 0 | 300 | 1,155 | 0, once the pairing of `Finish` was corrected (same record) |
 | The same, with 4 sites of 200,000 cells, 8 shards that scan for each other, and 2 runs in flight | 2 | 72 | 19, then 14 | The SIGHUP, then 0 |
-| The same | 1 | 300 | Not counted | Stopped by hand: the launcher kept a server down, and three lost runs were not restored |
+| The same | 1 | 300 | Not counted | Stopped: the launcher kept a server down, and three lost runs were not restored |
 | With the 11-round method (ce00945) | 0 | 300 | 682 | 0 |
 | With all fixes (dea4548) | 1 | 300 | 544 | 0 |
 
-The reviewer ran `make faults` twice with the stricter checks and today's fault kinds, on a busy 32-core machine:
+That model ran `make faults` twice with the stricter checks and today's fault kinds, on a busy 32-core machine:
 
 | Code | Seed | Faults | Runs | Violations | Seconds |
 |---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Export of 3 million cells
 
-The target is 5 s, process start included. All times are from `benchmarks/export.py` or the same command by hand, with
+The target is 5 s, process start included. All times are from `benchmarks/export.py` or the same command alone, with
 16 embedding dimensions, on a 32-core machine with a load average of 15 to 30, so they are noisy.
 
 | Format | First version | Now |
