@@ -29,6 +29,7 @@ from fedmatch.synthetic.scoring import score_cells
 from fedmatch.synthetic.sites import SyntheticSite, get_panel
 
 RARE_SHARES = [1e-4, 2e-4, 3e-4, 5e-4, 7e-4, 1e-3]
+COMPARED_COLUMNS = "accuracy", "unsampled", "balanced", "rare", "rare_unsampled"
 generate_proportions = biology.generate_proportions
 has_local_population = fitting._has_local_population
 
@@ -127,9 +128,12 @@ def score_pair(arguments, item):
             matching = labels[partner], np.repeat(np.arange(len(sizes)), sizes), results[partner]["pair_metacells"]
             scores, counts = score_cells(labels[side], results[side]["pair"], *matching), np.bincount(labels[side])
             recalls = np.bincount(labels[side], scores) / np.maximum(counts, 1)
-            is_rare = (counts > 0) & (counts < 0.0015 * len(scores))
+            is_rare = (counts > 0) & (counts < 0.001 * len(scores))
             own, others = (datasets[item].is_duplicate | (variant in ("full", "all")) for item in (side, partner))
             unsampled = score_cells(labels[side][own], results[side]["pair"][own], *select_partners(matching, others))
+            unsampled_labels = labels[side][own]
+            unsampled_sums = np.bincount(unsampled_labels, np.nan_to_num(unsampled), len(counts))
+            unsampled_recalls = unsampled_sums / np.maximum(np.bincount(unsampled_labels, minlength=len(counts)), 1)
             records.append(
                 {
                     "cohort": name,
@@ -141,6 +145,7 @@ def score_pair(arguments, item):
                     "wrong": ((results[side]["pair"] >= 0) * (1 - scores)).mean(),
                     "balanced": recalls[counts > 0].mean(),
                     "rare": recalls[is_rare].mean() if is_rare.any() else np.nan,
+                    "rare_unsampled": unsampled_recalls[is_rare].mean() if is_rare.any() else np.nan,
                     "local": 1 - datasets[side].shared_cell_count / len(scores),
                     "largest": np.diff(datasets[side].metacell_offsets).max(),
                 }
@@ -173,10 +178,11 @@ def main():
         parts = executor.map(partial(score_pair, arguments), product(*cohorts, arguments.variants))
         table = pd.DataFrame([record for part in parts for record in part])
     print(table.drop(columns="seed").groupby(["cohort", "side", "variant"]).mean().round(4).to_string())
-    means = table.groupby(["variant", "cohort", "side", "seed"])[["accuracy", "unsampled"]].mean()
+    means = table.groupby(["variant", "cohort", "side", "seed"])[list(COMPARED_COLUMNS)].mean()
+    print(means.round(3).to_string())
     for reference in arguments.variants[:-1]:
         differences = (means.loc[arguments.variants[-1]] - means.loc[reference]).groupby(["cohort", "side"])
-        print(f"{arguments.variants[-1]} minus {reference}", differences.agg(["mean", "sem"]).round(4), sep="\n")
+        print(f"{arguments.variants[-1]} minus {reference}\n", differences.agg(["mean", "sem"]).round(4).to_string())
 
 
 if __name__ == "__main__":
