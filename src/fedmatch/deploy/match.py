@@ -1,5 +1,6 @@
 """One run from files to files, for a custodian who holds both datasets."""
 
+import importlib
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -16,7 +17,7 @@ from fedmatch.datasets.sources.vocabulary import is_acquisition_name
 from fedmatch.deploy.inputs import check_declarations, check_match_space, check_names, register_inputs
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory, write_open_policy
-from fedmatch.deploy.warm_up import compile_missing_kernels
+from fedmatch.deploy.warm_up import Stage, start_compilation
 from fedmatch.errors import InputError, RunError, UnavailableError
 from fedmatch.links.resolve import read_links
 from fedmatch.protocol.api import RunStatus
@@ -70,12 +71,11 @@ def match_files(
     }
     _check_output_directory(output_directory, paths, force)
     requested = None if links_path is None else read_links(links_path)
-    compile_missing_kernels(report_progress)
-    with create_temporary_directory() as scratch_directory:
+    with start_compilation(report_progress) as compilation, create_temporary_directory() as scratch_directory:
         cluster = LocalCluster.create(scratch_directory, SIDES, 1, shard_count, NodeConfig(worker_count=0))
         try:
-            # These start while the files are prepared. Further shards start later, from numba's cache.
-            cluster.start_processes(["server-1", "shard-1", *SIDES])
+            # These start while the files are prepared. Shards and sites run kernels at their start.
+            cluster.start_processes(["server-1"] if compilation.processes else ["server-1", "shard-1", *SIDES])
             options, label_senders, names = check_names(
                 paths, options, requested, label_columns, imputed_genes, filters, accept_conflicting_links
             )
@@ -86,9 +86,12 @@ def match_files(
             columns = {*label_columns, *(item.column for item in filters.values() if item)}
             for item in names.values():  # The reports separate the fields of view.
                 columns.update(filter(is_acquisition_name, item.columns))
+            compilation.wait_for_stage(Stage.PREPARATION)
             registrations = register_inputs(layouts, paths, options, columns, report_progress)
             datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
             lineage_counts = check_declarations(registrations, datasets, report_warning)
+            importlib.import_module("fedmatch.site.report")  # This second overlaps with the compilation.
+            compilation.wait_for_stage(Stage.RUN)
             cluster.start_processes()
             cluster.wait_until_ready()
             client = Client(cluster.directory)
@@ -114,6 +117,8 @@ def match_files(
                 cluster.check_processes()
             if status.state != "succeeded":
                 raise RunError(f"the run is {status.state}: {status.reason}")
+            if label_senders or imputed_genes:
+                compilation.wait_for_stage(Stage.RELEASES)
             for side, label_column in label_senders:
                 on_progress = partial(report_progress, f"{side}: Transferring labels")
                 _call_with_retries(
