@@ -85,7 +85,6 @@ def test_site_cannot_use_a_directory_of_another_site_for_its_data(archive, name)
 )
 def test_copy_of_a_serving_node_cannot_use_its_directories(archive, tmp_path, monkeypatch, name, role, setting):
     monkeypatch.setattr("fedmatch.transport.service.run_service", lambda *_: None)
-    monkeypatch.setattr("fedmatch.system.configure_allocator", lambda: None)
     monkeypatch.setattr("fedmatch.storage.files._LOCK_TIMEOUT_SECONDS", 0)
     config = load_node_config(original := archive.get_node_directory(name))
     shared_directory, copy = original / getattr(config, setting), shutil.copytree(original, tmp_path / "copy")

@@ -1,5 +1,7 @@
 """The `fedmatch` command. Each command imports its heavy modules itself, so that short commands start quickly."""
 
+import atexit
+import gc
 import io
 import sys
 from typing import Annotated
@@ -13,6 +15,10 @@ from fedmatch.cli.signals import install_signal_handlers
 from fedmatch.errors import FedmatchError
 from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.protocol.text import escape_text
+from fedmatch.system import configure_allocator
+
+_GC_ALLOCATION_COUNT = 20_000
+"""With Python's default, the collections during the imports take half a second."""
 
 app = typer.Typer(
     help="Match single cells between a protein site and an RNA site without sharing raw data.",
@@ -71,6 +77,9 @@ def main() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     install_signal_handlers()
+    configure_allocator()
+    gc.set_threshold(_GC_ALLOCATION_COUNT)
+    atexit.register(gc.freeze)  # The interpreter's shutdown would traverse the objects of all modules several times.
     try:
         app(prog_name="fedmatch")
     except MemoryError as error:

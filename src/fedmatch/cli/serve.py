@@ -11,7 +11,6 @@ from fedmatch.storage.files import lock_directory, lock_storage_directory
 
 def _run_node(directory: Path, role: str, serve: Callable[[Path], Coroutine[Any, Any, None]]) -> None:
     from fedmatch.pki.signatures import read_identity
-    from fedmatch.system import configure_allocator
     from fedmatch.transport.config import load_node_config
     from fedmatch.transport.service import run_service
 
@@ -27,7 +26,6 @@ def _run_node(directory: Path, role: str, serve: Callable[[Path], Coroutine[Any,
     lock_directory(directory)
     for storage_directory in storage_directories:
         lock_storage_directory(storage_directory)
-    configure_allocator()
     run_service(directory, serve(directory))
 
 

@@ -19,7 +19,7 @@ from fedmatch.cli.progress import show_progress, warn_if_stalled
 from fedmatch.cli.successors import apply_declarations
 from fedmatch.errors import InputError, PolicyError
 from fedmatch.protocol.spec import Side
-from fedmatch.system import configure_allocator, count_cores
+from fedmatch.system import count_cores
 
 if TYPE_CHECKING:
     from fedmatch.datasets.prepared import PreparedDataset
@@ -113,7 +113,6 @@ def prepare_file(
     from fedmatch.site.storage.catalog import find_registration
     from fedmatch.site.storage.datasets import open_dataset
 
-    configure_allocator()
     layout = load_migrated_layout(directory)
     registry = read_registry(layout)
     if not (reassigns_donors and registry.is_outdated):  # Such a site catches up only after this command.
