@@ -14,6 +14,7 @@ from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.deploy.diagnosis import diagnose_node
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
+from fedmatch.storage.direct import DirectWriter
 from tests.archives.archive import extract_archive
 from tests.system.commands import run_command
 
@@ -94,7 +95,7 @@ def test_site_that_cannot_repair_its_mirror_is_backed_up(archive, directory, tmp
 
     name = next(directory.glob("data/releases/*/*")).relative_to(directory / "data")
     (directory / "mirror" / name).unlink()
-    monkeypatch.setattr(shutil, "copyfile", fail_copy)
+    monkeypatch.setattr(DirectWriter, "finish", fail_copy)
     (loss,) = write_backup(directory, tmp_path / "new.zip").losses
     assert "No space left" in loss
     with zipfile.ZipFile(tmp_path / "new.zip") as file:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import msgspec
 import numpy as np
@@ -22,6 +22,7 @@ from fedmatch.lineages.names import CALL_NAMES
 from fedmatch.lineages.stored import DatasetLineages
 from fedmatch.lineages.tables import find_partly_marked_lineages
 from fedmatch.protocol.spec import Side
+from fedmatch.storage.direct import DirectWriter
 from fedmatch.storage.files import sync_path, write_file
 
 FORMAT_VERSION = 3
@@ -93,7 +94,7 @@ def _create_empty_array() -> Array:
 
 @dataclass(frozen=True, eq=False)
 class PreparedDataset:
-    """An immutable dataset. docs/preparation.md describes each field."""
+    """An immutable dataset. The stored order groups the cells by meta-cell, and ends with the empty ones."""
 
     directory: Path
     format_version: int
@@ -130,21 +131,33 @@ class PreparedDataset:
     has_equal_weights: bool
     """Whether the donors weigh the same in the means. False in the same cases."""
     linkable_values: Array
+    """float32[feature, meta-cell]: pool means of the normalised values, or plain means for a local meta-cell."""
     metacell_components: Array
+    """float32[meta-cell, component]: the means of the cells' components."""
     neighbors: Array
+    """int32[meta-cell, 15]: the nearest first, without the meta-cell itself."""
     metacell_offsets: Array
+    """int64[meta-cell + 1]: the boundaries in the stored order."""
     cell_order: Array
+    """int32[cell]: the input row of each stored cell."""
     cell_components: Array
+    """int16[cell, component] in stored order."""
     component_scales: Array
+    """float32[component]: the value of one integer step."""
     size_weights: Array
+    """This and the other fields of `Normalization` are the fitted normalisation."""
     feature_factors: Array
     cell_name_offsets: Array
+    """int64[cell + 1] in input order: the boundaries of the UTF-8 names in `cell_name_bytes`."""
     cell_name_bytes: Array
     coordinates: Array | None = None
+    """float32[cell, 2] in input order."""
     cell_donors: Array | None = None
     """int32[cell] in stored order: an index into `donor_names`."""
     cell_hashes: Array | None = None
+    """uint64[cell] in stored order: a hash of the cell's values."""
     is_duplicate: Array | None = None
+    """bool[cell] in stored order: the non-empty cells that count towards nothing, as repeated or unsampled ones."""
     is_withheld: Array | None = None
     """Only format version 2 stores it, and nothing uses it."""
     metacell_clusters: Array | None = None
@@ -156,9 +169,11 @@ class PreparedDataset:
     cell_lineage_masks: Array | None = None
     """uint16[cell] in stored order: the lineages that its markers permit. Only in a declared protein dataset."""
     feature_backgrounds: Array | None = None
+    """float32[source feature]: the 5th percentile of the normalised values."""
     feature_baselines: Array = field(default_factory=_create_empty_array)
     log_parameters: Array = field(default_factory=_create_empty_array)
     linkable_deviations: Array = field(default_factory=_create_empty_array)
+    """float32[feature]: the standard deviation over the shared cells, with the background outside valid pools."""
     # The fields of `DerivedArrays`; empty before format version 3.
     metacell_masses: Array = field(default_factory=_create_empty_array)
     metacell_populations: Array = field(default_factory=_create_empty_array)
@@ -266,30 +281,37 @@ def _has_checksum(array: Array, expected: str) -> bool:
     return checksum.hexdigest() == expected
 
 
-def write_blocks(
-    directory: Path,
-    name: str,
+def write_array_content(
+    file: BinaryIO | DirectWriter,
     data_type: np.dtype[Any],
     shape: tuple[int, ...],
     blocks: Iterable[Array],
     *,
-    has_digest: bool = True,
+    has_digest: bool,
 ) -> str:
-    """Durably write the array that consists of the consecutive `blocks`.
+    """Write the array that consists of the consecutive `blocks` in the .npy format.
 
     Return its SHA-256 if it is part of a dataset that `has_digest`, and then its XXH3-128, as the words of one text.
     """
-    path, lengths = directory / f"{name}.npy", (_SHA256_LENGTH, _XXH3_LENGTH) if has_digest else (_XXH3_LENGTH,)
+    lengths = (_SHA256_LENGTH, _XXH3_LENGTH) if has_digest else (_XXH3_LENGTH,)
     checksums = [start_checksum(data_type, shape, length) for length in lengths]
-    with path.open("wb") as file:  # `np.save` ignores an error in writing its last buffer.
-        header = {"descr": np.lib.format.dtype_to_descr(data_type), "fortran_order": False, "shape": shape}
-        np.lib.format.write_array_header_1_0(file, header)
-        for block in map(np.ascontiguousarray, blocks):
-            file.write(block.data)
-            for checksum in checksums:
-                checksum.update(block.data)
-    sync_path(path)
+    header = {"descr": np.lib.format.dtype_to_descr(data_type), "fortran_order": False, "shape": shape}
+    np.lib.format.write_array_header_1_0(file, header)
+    for block in map(np.ascontiguousarray, blocks):
+        file.write(block.data)
+        for checksum in checksums:
+            checksum.update(block.data)
     return " ".join(checksum.hexdigest() for checksum in checksums)
+
+
+def write_blocks(
+    directory: Path, name: str, data_type: np.dtype[Any], shape: tuple[int, ...], blocks: Iterable[Array]
+) -> str:
+    """Durably write an array of a dataset with a digest; see `write_array_content`."""
+    with (path := directory / f"{name}.npy").open("wb") as file:  # `np.save` ignores an error in its last write.
+        checksums = write_array_content(file, data_type, shape, blocks, has_digest=True)
+    sync_path(path)
+    return checksums
 
 
 def write_array(directory: Path, name: str, array: Array) -> str:

@@ -3,7 +3,7 @@
 The arrays with a row for each cell are read and written in blocks.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -13,7 +13,7 @@ from fedmatch.datasets.prepared import (
     INPUT_ORDER_ARRAYS,
     STORED_ORDER_ARRAYS,
     PreparedDataset,
-    write_blocks,
+    write_array_content,
     write_edited_manifest,
 )
 from fedmatch.datasets.verified import open_array
@@ -22,7 +22,7 @@ from fedmatch.lineages.stored import LineageMasks
 from fedmatch.numerics.derived import DerivedArrays
 from fedmatch.numerics.kernels import compile_borrowing
 from fedmatch.numerics.vectors import freeze_array
-from fedmatch.storage.files import create_directory, sync_path
+from fedmatch.storage.files import create_directory, create_equal_files, sync_path
 
 _BLOCK_ROW_COUNT = 2**14
 
@@ -113,7 +113,7 @@ class _Redaction:
             values[len(LineageMasks._fields) :] = 0  # They describe single meta-cells, and only runs read them.
         return values
 
-    def write_array(self, directory: Path, name: str) -> str:
+    def write_array(self, directories: Sequence[Path], name: str) -> str:
         """Return the checksum."""
         array = open_array(self._dataset, name)
         shape, ranges = array.shape, list_ranges(len(array), _BLOCK_ROW_COUNT)
@@ -130,7 +130,8 @@ class _Redaction:
             shape, blocks = (0, *shape[1:]), iter(())
         elif name in ("linkable_values", *DerivedArrays._fields):
             blocks = (np.zeros((rows.stop - rows.start, *shape[1:]), array.dtype) for rows in ranges)
-        return write_blocks(directory, name, array.dtype, shape, blocks, has_digest=False)
+        with create_equal_files(directory / f"{name}.npy" for directory in directories) as file:
+            return write_array_content(file, array.dtype, shape, blocks, has_digest=False)
 
     def list_remaining_donors(self) -> tuple[str, ...]:
         """Return `donor_names` with an empty text for each donor without a remaining cell."""
@@ -143,11 +144,13 @@ def measure_redacted_size(dataset: PreparedDataset) -> int:
     return sum(sizes.values()) - sizes.get("cell_residuals", 0)
 
 
-def write_redacted_dataset(dataset: PreparedDataset, rows: Array, directory: Path) -> None:
-    """Write `dataset` durably to the new `directory`, without the input `rows` and the donors who have no other."""
+def write_redacted_dataset(dataset: PreparedDataset, rows: Array, *directories: Path) -> None:
+    """Write `dataset` durably to the new `directories`, without the input `rows` and the donors with no other."""
     redaction = _Redaction(dataset, rows)
-    create_directory(directory)
+    for directory in directories:
+        create_directory(directory)
     names = sorted(dataset.checksums, key=lambda name: name not in ("cell_components", "cell_name_offsets"))
-    checksums = {name: redaction.write_array(directory, name) for name in names}
-    write_edited_manifest(dataset, directory, checksums=checksums, donor_names=redaction.list_remaining_donors())
-    sync_path(directory.parent)
+    checksums = {name: redaction.write_array(directories, name) for name in names}
+    for directory in directories:
+        write_edited_manifest(dataset, directory, checksums=checksums, donor_names=redaction.list_remaining_donors())
+        sync_path(directory.parent)

@@ -18,6 +18,7 @@ from xxhash import xxh3_64_intdigest
 from fedmatch.arrays import Array
 from fedmatch.datasets.prepared import PreparedDataset, load_dataset, start_checksum
 from fedmatch.errors import UnavailableError
+from fedmatch.storage.direct import open_direct_reader
 
 _CHUNK_BYTES = 64 << 10
 """xxhash releases the GIL for any larger input, and regaining it costs far more than the 2 µs of a checksum."""
@@ -97,11 +98,13 @@ class ArrayFile:
         self._index: _Index | None = None
         self._get_loaded_array: Callable[[], Array | None] = lambda: None
 
-    def _read_any_copy(self, read: Callable[[BinaryIO], _Result], paths: Sequence[Path]) -> _Result:
+    def _read_any_copy(
+        self, read: Callable[[BinaryIO], _Result], paths: Sequence[Path], is_direct: bool = False
+    ) -> _Result:
         causes = []
         for path in paths:
             try:
-                with path.open("rb") as file:
+                with open_direct_reader(path) if is_direct else path.open("rb") as file:
                     return read(file)
             except (OSError, ValueError) as error:
                 raise_resource_error(error)
@@ -115,10 +118,10 @@ class ArrayFile:
             self._index = self._read_any_copy(lambda file: _build_index(file, self._checksum), self.paths)
         return self._index
 
-    def is_copy_intact(self, path: Path) -> bool:
-        """Read the whole file `path`, and return whether it holds this array."""
+    def is_copy_intact(self, path: Path, is_direct: bool = False) -> bool:
+        """Read the whole file `path`, and return whether it holds this array. `is_direct` bypasses the page cache."""
         try:
-            self._index = self._read_any_copy(lambda file: _build_index(file, self._checksum), [path])
+            self._index = self._read_any_copy(lambda file: _build_index(file, self._checksum), [path], is_direct)
         except DamagedDatasetError:
             return False
         return True

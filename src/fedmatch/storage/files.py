@@ -8,11 +8,12 @@ import threading
 import time
 import uuid
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
 from fedmatch.errors import InputError
+from fedmatch.storage.direct import DirectWriter
 from fedmatch.storage.mount_points import check_pinned_mount_point
 
 LOCK_FILE_NAME = "service.lock"
@@ -142,8 +143,21 @@ def overwrite_ranges(path: Path, ranges: Iterable[tuple[int, int]]) -> None:
 
 def copy_file(source: Path, target: Path) -> None:
     """Replace `target` with a copy of `source` atomically and durably."""
-    with replace_file(target) as temporary_path:
-        shutil.copyfile(source, temporary_path)
+    with source.open("rb") as file, _rename_on_success(target, 0o600) as (_, descriptor):
+        shutil.copyfileobj(file, writer := DirectWriter([descriptor]))
+        writer.finish()
+
+
+@contextmanager
+def create_equal_files(paths: Iterable[Path]) -> Iterator[DirectWriter]:
+    """Yield a writer to all of the new `paths`. Their content is durable after the block, but not their names."""
+    with ExitStack() as stack:
+        flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+        descriptors = [stack.enter_context(open_descriptor(path, flags)) for path in paths]
+        yield (writer := DirectWriter(descriptors))
+        writer.finish()
+        for descriptor in descriptors:
+            os.fsync(descriptor)
 
 
 def is_any_of(path: Path, other_paths: Iterable[Path]) -> bool:

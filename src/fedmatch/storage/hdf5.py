@@ -12,6 +12,10 @@ from typing import Any
 
 import h5py
 
+from fedmatch.storage.direct import DirectWriter
+
+_MIN_DIRECT_BYTES = 1 << 20
+
 
 def open_hdf5_file(path: Path) -> h5py.File:
     """Open `path` for reading, without HDF5's file lock.
@@ -31,10 +35,15 @@ class _DeferredErrorFile(io.FileIO):
     """Discards all writes after the first that fails."""
 
     error: OSError | None = None
+    direct_writer: DirectWriter | None = None
 
     def write(self, data: Any, /) -> int:
         remaining = content = memoryview(data).cast("B")
         try:
+            if self.direct_writer and len(content) >= _MIN_DIRECT_BYTES and self.error is None:
+                self.direct_writer.write(content)
+                self.direct_writer.finish()
+                return len(content)
             while remaining and self.error is None:
                 remaining = remaining[super().write(remaining) :]
         except OSError as error:
@@ -49,11 +58,17 @@ class _DeferredErrorFile(io.FileIO):
             return 0
 
 
-def write_hdf5_file(path: Path, write_content: Callable[[h5py.File], None], **options: Any) -> None:
-    """Create `path` with the `options` of `h5py.File`, and let `write_content` fill it."""
+def write_hdf5_file(
+    path: Path, write_content: Callable[[h5py.File], None], *, is_direct: bool = False, **options: Any
+) -> None:
+    """Create `path` with the `options` of `h5py.File`, and let `write_content` fill it.
+
+    With `is_direct`, large writes bypass the page cache. That suits a file that is flushed, and not read at once.
+    """
 
     def write_file() -> None:
         with _DeferredErrorFile(path, "w+") as raw_file:
+            raw_file.direct_writer = DirectWriter([raw_file.fileno()]) if is_direct else None
             try:
                 with h5py.File(raw_file, "w", **options) as file:
                     write_content(file)

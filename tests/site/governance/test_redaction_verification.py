@@ -16,9 +16,9 @@ from tests.site.sites import commit_withdrawal
 
 
 def test_damaged_redaction_does_not_replace_the_intact_dataset(tmp_path, monkeypatch):
-    def write_truncated_dataset(dataset, rows, directory):
-        write_redacted_dataset(dataset, rows, directory)
-        (path := directory / "cell_name_bytes.npy").write_bytes(path.read_bytes()[:-1])
+    def write_truncated_dataset(dataset, rows, *directories):
+        write_redacted_dataset(dataset, rows, *directories)
+        (path := directories[-1] / "cell_name_bytes.npy").write_bytes(path.read_bytes()[:-1])
 
     layout = load_layout(extract_archive(tmp_path, "0.3.0").get_node_directory("rna"))
     digest = find_registration(layout, "cells").info.digest

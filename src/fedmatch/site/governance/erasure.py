@@ -40,12 +40,12 @@ from fedmatch.site.storage.datasets import (
     delete_columns,
     get_dataset_directories,
     has_columns,
+    install_copies,
     list_stored_directories,
     lock_datasets,
     open_copies,
     open_dataset,
     read_withdrawn_rows,
-    stage_dataset,
 )
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record
@@ -186,12 +186,12 @@ def is_dataset_lost(directories: Sequence[Path]) -> bool:
 
 
 def count_intact_copies(directories: Sequence[Path]) -> int:
-    """Read the dataset in `directories` completely, and return the lowest number of intact copies of an array."""
+    """Read the dataset in `directories` from the disks, and return the lowest number of intact copies of an array."""
     try:
         files = open_copies(directories).files.values()
     except DamagedDatasetError:
         return 0
-    return min(sum(map(file.is_copy_intact, file.paths)) for file in files)
+    return min(sum(file.is_copy_intact(path, is_direct=True) for path in file.paths) for file in files)
 
 
 def _install_redacted_copies(
@@ -209,10 +209,10 @@ def _install_redacted_copies(
             check_disk_space(sizes, f"the copy of dataset {digest[:12]} without the donor")
             record_erased_cells(layout, dataset)  # It covers at least the withdrawals that name `directories`.
             report_progress(0.1)
-            write_redacted_dataset(dataset, read_withdrawn_rows(layout, digest), scratch_directory / digest)
-            report_progress(0.6)
-            with stage_dataset(layout, scratch_directory / digest) as install_copies:
-                install_copies(directories[0].name)
+            with create_scratch_directory(layout, layout.mirror_directory) as mirror_scratch_directory:
+                copies = scratch_directory / digest, mirror_scratch_directory / digest
+                write_redacted_dataset(dataset, read_withdrawn_rows(layout, digest), *copies)
+                install_copies(layout, copies, directories[0].name)
             report_progress(0.8)
             if count_intact_copies(directories) < len(directories):
                 raise UnavailableError(f"a redacted copy of dataset {digest} has failed its verification")

@@ -7,6 +7,7 @@ that comes back from a backup is therefore never read.
 import logging
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -154,31 +155,32 @@ def repair_dataset(layout: SiteLayout, directories: Sequence[Path], dataset: Ver
         raise DamagedDatasetError(f"both copies of {', '.join(lost_names)} of dataset {dataset.digest} are damaged")
 
 
+def install_copies(layout: SiteLayout, staged_directories: Sequence[Path], name: str) -> None:
+    """Move a directory on each disk to the directory `name` of its datasets. Call it with `lock_datasets` held."""
+    for staged_directory, root in zip(staged_directories, layout.dataset_roots, strict=True):
+        create_directory(root)
+        if not (root / name).exists():
+            staged_directory.rename(root / name)
+        else:  # Its content is equal or damaged. Runs may be reading it, so no file is ever absent.
+            for path in list(staged_directory.iterdir()):
+                path.replace(root / name / path.name)
+            sync_path(root / name)
+        sync_path(root)
+
+
 @contextmanager
 def stage_dataset(layout: SiteLayout, directory: Path) -> Iterator[Callable[[str], None]]:
     """Copy the new dataset in `directory`, which is inside a scratch directory, to a scratch directory in the mirror.
 
-    Yields a function that installs both copies under a directory name. Call it with `lock_datasets` held.
+    Yields `install_copies` for both copies.
     """
-
-    def install_copies(name: str) -> None:
-        for staged_directory, root in zip((directory, mirror_copy), layout.dataset_roots, strict=True):
-            create_directory(root)
-            if not (root / name).exists():
-                staged_directory.rename(root / name)
-            else:  # Its content is equal or damaged. Runs may be reading it, so no file is ever absent.
-                for path in list(staged_directory.iterdir()):
-                    path.replace(root / name / path.name)
-                sync_path(root / name)
-            sync_path(root)
-
     with create_scratch_directory(layout, layout.mirror_directory) as scratch_directory:
         create_directory(mirror_copy := scratch_directory / "dataset")
         for path in directory.iterdir():
             path.chmod(0o600)
             inherit_owner(path)
             copy_file(path, mirror_copy / path.name)
-        yield install_copies
+        yield partial(install_copies, layout, (directory, mirror_copy))
 
 
 def has_columns(layout: SiteLayout, digest: str) -> bool:
