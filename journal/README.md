@@ -30,6 +30,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 
 ## Preparation
 
+- [The preparation's steps and constants](prepare-steps.md)
 - [Meta-cell purity](prepare-purity.md)
 - [Preparation at scale](prepare-scale.md)
 - [Preparing from a sample](prepare-sampling.md)

@@ -83,15 +83,21 @@ class SourceArrays(NamedTuple):
 
 
 class DerivedArrays(NamedTuple):
-    """docs/preparation.md describes each field. None that describes a shared meta-cell depends on a local one."""
+    """Arrays that every run needs. None that describes a shared meta-cell depends on a local one."""
 
     metacell_masses: Array
+    """float32[shared meta-cell]: this and the next field are those of `Structure`."""
     metacell_populations: Array
     smoothed_components: Array
+    """float32[meta-cell, component]: mixed with the neighbours' components."""
     denoised_values: Array
+    """float32[feature, shared meta-cell + population]: the denoised values, followed by the populations' means."""
     metacell_variances: Array
+    """float32[meta-cell]: the mean squared distance of its cells from their mean, mixed with its neighbours'."""
     component_deviations: Array
+    """float32[component]: the standard deviation within the shared meta-cells."""
     cell_residuals: Array
+    """int32[cell, word] in stored order: the result of `encode_residuals`."""
 
 
 def derive_arrays(source: SourceArrays) -> Arrays:
