@@ -1,16 +1,23 @@
 """The partner subtracts the released means of two preparations that differ by one donor."""
 
-import numpy as np
+from dataclasses import replace
 
+import numpy as np
+import pytest
+
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.preparation import noise
+from fedmatch.datasets.preparation.prepare import prepare_dataset
+from fedmatch.datasets.sources.formats import open_source
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.layout import load_layout
+from tests.datasets.preparation.fixtures import pool_features
 from tests.privacy.cohorts import COMMON_GENES, create_rna_cells, create_unequal_cell_counts, get_expression
 from tests.privacy.consortium import SENDER
 from tests.privacy.figures import check_figures, correlate
+from tests.privacy.planted_donors import MAX_CORRELATION
 from tests.system.commands import wait_until
 
-MAX_MEAN_CORRELATION = 0.6
-"""The correlation of a donor with the mean of three donors, which the floors permit."""
 MAX_LOCAL_SHARE = 0.1
 GENES = COMMON_GENES[:98]
 
@@ -49,8 +56,36 @@ def check_changes(measurements):
     correlations, local_shares = np.transpose(measurements)
     print("correlations:", correlations.round(2), "local shares:", local_shares.round(3))
     check_figures(
-        mean_correlation=(correlations.mean(), MAX_MEAN_CORRELATION), local_share=(local_shares.max(), MAX_LOCAL_SHARE)
+        max_correlation=(correlations.max(), MAX_CORRELATION), local_share=(local_shares.max(), MAX_LOCAL_SHARE)
     )
+
+
+def score_secrets(directory, cells, donor, secrets):
+    """Return `score_difference` of the datasets with and without `donor`, for each of the site's `secrets`."""
+    options, means = PrepareOptions("rna", min_metacell_donors=3, donor_column="donor"), []
+    for index, cohort in enumerate((cells, cells[cells.obs["donor"] != donor].copy())):
+        cohort.write_h5ad(path := directory / f"{index}.h5ad")
+        dataset = prepare_dataset(path, path.with_suffix(""), options, thread_count=1)
+        variants = (replace(dataset, noise_secret=secret) for secret in secrets)
+        with open_source(path, "rna") as source:
+            values = (pool_features(item, source, cells.var_names.get_indexer(GENES)).values for item in variants)
+            means.append([item[:, : dataset.shared_metacell_count].mean(axis=1) for item in values])
+    return np.array([score_difference(cells, donor, *pair) for pair in zip(*means, strict=True)])
+
+
+def score_worst_secret(directory, donor_count):
+    cells = create_rna_cells(26, donor_count, create_unequal_cell_counts(donor_count, 3000))
+    return score_secrets(directory, cells, cells.obs["donor"].iloc[0], [bytes([index]) for index in range(64)]).max()
+
+
+@pytest.mark.parametrize("donor_count", [9, 20])
+def test_changed_donor_is_not_recovered_with_any_of_64_site_secrets(tmp_path, donor_count):
+    check_figures(max_correlation=(score_worst_secret(tmp_path, donor_count), MAX_CORRELATION))
+
+
+def test_worst_site_secret_exceeds_the_limit_if_the_noise_ignores_the_set_of_donors(tmp_path, monkeypatch):
+    monkeypatch.setattr(noise, "_COHORT_MULTIPLE", 0)
+    assert score_worst_secret(tmp_path, 20) > MAX_CORRELATION
 
 
 def test_added_donors_are_not_recovered_from_sources_with_other_names_and_genes(consortium):

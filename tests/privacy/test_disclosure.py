@@ -242,17 +242,12 @@ def addition_scores(tmp_path_factory):
         shared_count = dataset.shared_metacell_count
         return np.append(values[:, :shared_count].mean(axis=1, dtype=float), 1) * dataset.metacell_offsets[shared_count]
 
-    for secret in (bytes([index]) * 32 for index in (*range(16), 36)):  # The last is the first to exceed the limit.
+    for secret in (bytes([index]) * 32 for index in (*range(16), 36)):  # With 36, donor-keyed noise alone fails.
         before = prepare_totals("first", secret)
         scores.append(score_donor_estimate(cells, before - prepare_totals("second", secret), before))
     return scores
 
 
-def test_two_preparations_do_not_reveal_an_added_donor_on_average(addition_scores):
-    check_figures(mean_profile_correlation=tuple(np.mean(addition_scores, axis=0)))
-
-
-@expect_disclosure("the noise bounds the correlation only on average")
 def test_two_preparations_do_not_reveal_an_added_donor_with_any_site_secret(addition_scores):
     check_figures(profile_correlation=max(addition_scores))
 

@@ -9,7 +9,8 @@ from fedmatch.datasets.preparation.sampling import plan_sampling
 from fedmatch.releases.columns import label_metacells
 from tests.privacy.cohorts import create_rna_cells, create_tumour_cells, create_unequal_cell_counts, get_donors
 from tests.privacy.figures import check_figures
-from tests.privacy.test_dataset_differences import GENES, MAX_MEAN_CORRELATION, score_difference
+from tests.privacy.planted_donors import MAX_CORRELATION
+from tests.privacy.test_dataset_differences import GENES, score_difference
 from tests.privacy.test_mixed_lineages import prepare_cells
 
 
@@ -31,7 +32,7 @@ def test_withdrawn_donors_are_not_recovered_although_the_sample_changes(tmp_path
         means = compute_means(remaining := cells[cells.obs["donor"] != donor].copy())
         correlations.append(score_difference(cells, donor, previous_means, means))
         cells, previous_means = remaining, means
-    check_figures(mean_correlation=(np.mean(correlations), MAX_MEAN_CORRELATION))
+    check_figures(max_correlation=(max(correlations), MAX_CORRELATION))
 
 
 def count_changed_labels(dataset, generator):

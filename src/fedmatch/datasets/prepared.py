@@ -129,7 +129,7 @@ class PreparedDataset:
     lineage_floor: LineageFloor | None
     """None without a donor floor, and if a release up to 0.4.0 prepared it."""
     has_equal_weights: bool
-    """Whether the donors weigh the same in the means. False in the same cases."""
+    """Whether the donors weigh the same in the means, and their set keys part of the noise. False in the same cases."""
     linkable_values: Array
     """float32[feature, meta-cell]: pool means of the normalised values, or plain means for a local meta-cell."""
     metacell_components: Array

@@ -28,7 +28,7 @@ def find_equal_weights(cell_counts):
     return np.minimum(limits, brentq(lambda weight: np.minimum(limits, weight).sum() - 1, 0, 1))
 
 
-def compute_additions(values, clusters, donors, background, normals):
+def compute_additions(values, clusters, donors, background, normals, signs):
     """Return each cell's `offset - d` of docs/preparation.md. Every intermediate has one element for each cell."""
     values = pd.Series(values)
     by_stratum = values.groupby([clusters, donors])
@@ -41,6 +41,8 @@ def compute_additions(values, clusters, donors, background, normals):
     gains = deviations.groupby(donors).transform("sum") / levels.groupby(donors).transform("sum")
     residuals = deviations - gains.fillna(0) * levels
     errors = (residuals / (1 + counts * residuals**2 / (9 * variances))).fillna(0)
+    donor_weights = np.bincount(donors, weights / counts * values.groupby(clusters).transform("size")) / len(values)
+    scaled_signs = 2 * signs * donor_weights.max() / np.linalg.norm(donor_weights)
     terms = normals[donors] * weights * (2 * deviations - 1.25 * errors) / np.maximum(1 - weights, 0.5)
     offsets = (terms / counts).groupby(clusters).transform("sum")
     for donor in np.unique(donors):
@@ -48,6 +50,7 @@ def compute_additions(values, clusters, donors, background, normals):
         shares = pd.Series(weights * rows / counts).groupby(clusters).transform("sum")
         weight, effect = shares.mean(), gains.fillna(0)[rows].mean() * np.minimum(levels, 2 * levels[rows].mean())
         offsets += effect * (weight - shares + 2 * normals[donor] * (weight / (1 - weight) - shares / (1 - shares)))
+        offsets += effect * 2 * scaled_signs[donor] * weight / (1 - weight)
     return (offsets - deviations).to_numpy()
 
 
@@ -81,7 +84,8 @@ def test_pool_means_follow_the_documented_formula(tmp_path, monkeypatch, value_s
         capped, expected = np.full(len(rows), background, float), means.copy()
         for pool in pools:
             capped[pool] = cap_values(values[rows[pool], feature])
-        additions = compute_additions(capped, clusters, donors, background, noise.draw_normals(feature))
+        draws = noise.draw_normals(feature), noise.draw_signs(feature)
+        additions = compute_additions(capped, clusters, donors, background, *draws)
         for pool in pools:
             expected[pool] = max((capped + additions)[pool].mean(), min(capped[pool].mean(), background))
         np.testing.assert_allclose(dataset.linkable_values[feature, metacells], expected, rtol=1e-5, atol=1e-7)
@@ -135,6 +139,17 @@ def test_draws_are_standard_normal_and_depend_only_on_the_secret_and_the_names()
     assert (noise._replace(donor_names=names[1:], feature_names=("CD8A",)).draw_normals(0) == draws[1:]).all()
     for other in (noise.draw_normals(0), noise.draw_normals(1, 1), noise._replace(secret=b"other").draw_normals(1)):
         assert abs(np.corrcoef(draws, other)[0, 1]) < 0.05
+
+
+def test_signs_depend_on_the_set_of_donors():
+    names = tuple(map(str, range(5000)))
+    noise = DonorNoise(b"secret", names, ("CD4", "CD8A"), None, None)
+    signs = noise.draw_signs(1)
+    assert set(signs) == {-1, 1} and abs(signs.mean()) < 0.05
+    assert (noise._replace(feature_names=("CD8A",)).draw_signs(0) == signs).all()
+    others = [noise.draw_signs(0), noise.draw_signs(1, 1), noise._replace(secret=b"other").draw_signs(1)]
+    for other in (*others, noise._replace(donor_names=names[:-1]).draw_signs(1)):
+        assert abs(np.corrcoef(signs[: len(other)], other)[0, 1]) < 0.05
 
 
 def test_difference_of_two_datasets_hides_a_removed_donor(tmp_path):

@@ -4,9 +4,12 @@ In each cluster of meta-cells, a donor moves a feature's mean by its weight time
 term again, times a normal draw that depends only on the site's secret, the donor id and the feature name. Every dataset
 of the site uses the first acceptable draw of the same sequence, so subtracting datasets does not remove the noise, and
 averaging them removes little. See journal/prepare-noise.md. Each donor has the same weight in all clusters, so the
-difference of two clusters describes no donor either. See journal/donor-weights.md.
+difference of two clusters describes no donor either. See journal/donor-weights.md. The donors' gains get a second,
+smaller term whose signs change with the set of donors, so that the noise in a difference of two datasets does not
+depend on one donor's draws alone. See journal/cohort-noise.md.
 """
 
+import hashlib
 import hmac
 import math
 from collections.abc import Iterable, Iterator
@@ -28,6 +31,8 @@ MAX_RESCALED_CELL_COUNT = 1000
 _MAX_LEVEL_RATIO = 2.0
 """A donor's gain stands in for its cells only up to this multiple of the mean level at which it was measured."""
 _NOISE_MULTIPLE = 2.0
+_COHORT_MULTIPLE = 2.0
+"""The noise that changes with the set of donors, relative to the noise on the gain of the largest donor."""
 _SAMPLING_ERROR_MULTIPLE = 0.75
 """Two datasets cap different cells, which hides sampling errors too. With 0.5, their recovery exceeds r = 0.6."""
 _SAMPLING_VARIANCE_FACTOR = 9.0
@@ -35,6 +40,15 @@ _SAMPLING_VARIANCE_FACTOR = 9.0
 MAX_DRAW_COUNT = 32
 _MAX_RELATIVE_ERROR = 0.5
 _SCALE_STEP, _MAX_SCALE_STEP_COUNT = 1.5, 5
+
+
+class Draw(NamedTuple):
+    """The random factors of one feature. Both are float64[donor]."""
+
+    normals: Array
+    """The same in every dataset of the site."""
+    scaled_signs: Array
+    """The same only in datasets with the same donors."""
 
 
 class DonorNoise(NamedTuple):
@@ -46,7 +60,8 @@ class DonorNoise(NamedTuple):
     donors: Array
     """int32[input row]: an index into `donor_names`."""
     has_equal_weights: bool = True
-    """False if a release up to 0.4.0 prepared the dataset. A donor's weight is then its share of the cells."""
+    """False if a release up to 0.4.0 prepared the dataset. A donor's weight is then its share of the cells, and the
+    signs are not used."""
 
     def draw_normals(self, feature: int, draw_index: int = 0) -> Array:
         """Return a nearly standard normal value for each donor: the standardised sum of the 32 bytes of an HMAC."""
@@ -54,6 +69,17 @@ class DonorNoise(NamedTuple):
         messages = (msgspec.json.encode([prefix, name, self.feature_names[feature]]) for name in self.donor_names)
         sums = np.array([sum(hmac.digest(self.secret, message, "sha256")) for message in messages])
         return (sums - 32 * 127.5) / np.sqrt(32 * (256**2 - 1) / 12)
+
+    def draw_signs(self, feature: int, draw_index: int = 0) -> Array:
+        """Return -1 or 1 for each donor. Any change of `donor_names` gives every donor an independent sign."""
+        message = msgspec.json.encode(["cohort", draw_index, self.donor_names, self.feature_names[feature]])
+        stream = hashlib.shake_256(hmac.digest(self.secret, message, "sha256")).digest(len(self.donor_names))
+        return np.where(np.frombuffer(stream, np.uint8) & 1, 1.0, -1.0)
+
+    def draw_factors(self, feature: int, draw_index: int, donor_weights: Array) -> Draw:
+        """`donor_weights` is `DonorWeights.donors`."""
+        scale = _COHORT_MULTIPLE * donor_weights.max() / math.sqrt(sum_products(donor_weights, donor_weights))
+        return Draw(self.draw_normals(feature, draw_index), scale * self.draw_signs(feature, draw_index))
 
 
 class Strata(NamedTuple):
@@ -146,14 +172,14 @@ def _measure_strata(cell_counts: Array, cell_weights: Array, sums: Array) -> tup
 
 
 @compile_kernel
-def _compute_offsets(strata: Strata, levels: Array, variances: Array, deviations: Array, normals: Array) -> Array:
+def _compute_offsets(strata: Strata, levels: Array, variances: Array, deviations: Array, draw: Draw) -> Array:
     """Return each cluster's offset. `levels` are the clusters' means above the background.
 
     A deviation is the donor's gain times the level, plus a residual. The calibration of links removes a gain, so only
     noise on the residuals costs accuracy. Those within their sampling error therefore get a lower multiple. Where a
     donor's cells give it another weight than in the whole dataset, its gain makes up the difference, with its noise.
     """
-    cell_counts = strata.cell_counts
+    cell_counts, (normals, scaled_signs) = strata.cell_counts, draw
     offsets, cluster_sizes = np.zeros(CLUSTER_COUNT), cell_counts.sum(axis=1)
     for donor in range(len(normals)):
         total_deviation, total_level = 0.0, 0.0
@@ -171,14 +197,15 @@ def _compute_offsets(strata: Strata, levels: Array, variances: Array, deviations
             offsets[cluster] += normals[donor] * share * term / max(1 - share, 0.5)
             if strata.has_equal_weights:
                 weight = strata.weights.donors[donor]
-                odds = weight / max(1 - weight, 0.5) - share / max(1 - share, 0.5)
+                odds = weight / max(1 - weight, 0.5)
+                factor = normals[donor] * (odds - share / max(1 - share, 0.5)) + scaled_signs[donor] * odds
                 term = gain * min(levels[cluster], max_level)
-                offsets[cluster] += term * (weight - share + _NOISE_MULTIPLE * normals[donor] * odds)
+                offsets[cluster] += term * (weight - share + _NOISE_MULTIPLE * factor)
     return offsets
 
 
 @compile_kernel
-def compute_noise(strata: Strata, sums: Array, pools: Array, background: float, normals: Array) -> Array:
+def compute_noise(strata: Strata, sums: Array, pools: Array, background: float, draw: Draw) -> Array:
     """Return what the noise adds to one feature's sum in each shared meta-cell. `sums[2, stratum]` is overwritten.
 
     Each cell gets its cluster's offset minus its donor's deviation. Without the second term, the deviations could be
@@ -191,7 +218,7 @@ def compute_noise(strata: Strata, sums: Array, pools: Array, background: float, 
                 sums[0, indices[entry]] += sizes[entry] * background
                 sums[1, indices[entry]] += sizes[entry] * background * background
     means, variances, deviations = _measure_strata(strata.cell_counts, strata.weights.cells, sums)
-    offsets = _compute_offsets(strata, np.maximum(means - background, 0), variances, deviations, normals)
+    offsets = _compute_offsets(strata, np.maximum(means - background, 0), variances, deviations, draw)
     terms, additions = (offsets.reshape(-1, 1) - deviations).ravel(), np.zeros(len(pools))
     for row, metacell in enumerate(order):
         addition = 0.0

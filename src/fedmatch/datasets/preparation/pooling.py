@@ -164,8 +164,8 @@ class Pooler:
         is_rescaled = self._has_strict_floors and self.shared_cell_count <= MAX_RESCALED_CELL_COUNT
 
         def draw_means(draw_index: int) -> Array:
-            normals = noise.draw_normals(feature, draw_index)
-            additions = compute_noise(strata, stratum_sums.copy(), pools.indices, background, normals)
+            draw = noise.draw_factors(feature, draw_index, strata.weights.donors)
+            additions = compute_noise(strata, stratum_sums.copy(), pools.indices, background, draw)
             noisy_means = np.maximum(means + average_pools(pools, additions, 0.0), np.minimum(means, background))
             return restore_scale(noisy_means, means, background, pools.metacell_counts) if is_rescaled else noisy_means
 
