@@ -172,7 +172,8 @@ def main():
     if "volumes" in experiments and not can_mount_volumes():
         parser.error("the cluster `volumes` cannot mount a loop device; run as root, or pass --skip-volumes")
     required_totals = ["sampled_summaries"] * (options.only != "atlases")
-    required_totals += ["atlas_unattended_end", "atlas_maps", "atlas_export_refusal"] * ("atlases" in experiments)
+    if "atlases" in experiments:
+        required_totals += ["atlas_unattended_end", "atlas_maps", "atlas_export_refusal", "final_atlas_exports"]
     required_totals += ["moved_requests"] * ("membership" in experiments and not options.kind)
     if "burst" in experiments and len(experiments["burst"].faults) >= 2 * len(ALL_FAULTS) and not options.kind:
         required_totals += [*OPERATION_TOTALS, "worker_faults"]

@@ -1,16 +1,20 @@
 """The cluster `atlases`: a researcher keeps atlases in flight while nodes fail."""
 
 import random
+import re
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 from fedmatch.client import Client
+from fedmatch.errors import FedmatchError
 from fedmatch.site.atlas_export import load_atlas
 from tests.atlas.load import AtlasLoad
 from tests.faults.cluster import RecordedCluster, list_site_names
-from tests.faults.collector import collect_audit_log
+from tests.faults.collector import collect_audit_log, list_data_files
 from tests.faults.experiment import ROUND_DEADLINE_SECONDS
+from tests.faults.history import REPAIR_TIMEOUT_SECONDS
 from tests.faults.injector import Injector
 from tests.faults.node_faults import NODE_FAULTS
 from tests.faults.record import RecordWriter, compute_short_digest
@@ -29,11 +33,14 @@ class _Load(AtlasLoad):
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self._versions = {}
+        self._versions, self._run_ids, self._sites_by_atlas, self._removed_names = {}, defaultdict(set), {}, set()
 
     def _call_client(self, method, name, *arguments, **options):
         status = super()._call_client(method, name, *arguments, **options)
         self._versions[name] = status.version
+        self._run_ids[name].update(run.run_id for run in status.runs)
+        if method == "remove_atlas":
+            self._removed_names.add(name)
         return status
 
     def _wait_for_end(self, name, sites):
@@ -42,6 +49,38 @@ class _Load(AtlasLoad):
                 self._pause()
             self._write_event("atlas-unattended-end", atlas=name)
         super()._wait_for_end(name, (MAP_NAME, *sites))
+        self._sites_by_atlas[name] = sites
+
+    def _read_final_state(self, name, site, directories):
+        fields = {"atlas": name, "site": site, "is_removed": name in self._removed_names, "export": None, "text": ""}
+        try:
+            fields["export"] = self._export_site(site, name)
+        except FedmatchError as error:
+            fields["text"] = str(error)
+        paths = list_data_files(directories[site]) if site in directories and fields["is_removed"] else ()
+        is_alignment = re.compile(rf"alignments/[^/]*\.{name}\.").search
+        fields["files"] = [path for path in paths if is_alignment(path) or any(i in path for i in self._run_ids[name])]
+        return fields
+
+    def record_final_states(self, directories):
+        """Export every atlas again after the last fault, and list the files that remain of the removed ones.
+
+        The sites have `REPAIR_TIMEOUT_SECONDS` without any progress to regain what they lost and to follow a removal.
+        """
+        deadline = time.monotonic() + REPAIR_TIMEOUT_SECONDS
+        for name, sites in self._sites_by_atlas.items():
+            for site in (*sites, MAP_NAME):
+                while not _is_final(fields := self._read_final_state(name, site, directories)):
+                    if time.monotonic() > deadline:
+                        break
+                    time.sleep(0.5)
+                else:
+                    deadline = time.monotonic() + REPAIR_TIMEOUT_SECONDS
+                self._write_event("final-atlas-state", **fields)
+
+
+def _is_final(state):
+    return not (state["export"] or state["files"]) if state["is_removed"] else bool(state["export"])
 
 
 def _export_map(directory, name):
@@ -101,6 +140,7 @@ def run_atlas_experiment(experiment, directory):
             future.result()
         stop_time = time.monotonic()
         load.record_list()
+        load.record_final_states({site.name: site.directory for site in cluster.list_nodes("site")})
         for site in cluster.list_nodes("site"):
             site.kill_process()
             collect_audit_log(site.directory, injector_writer)

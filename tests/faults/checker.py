@@ -61,7 +61,8 @@ def count_coverage(history):
         events = [event for event in events if not event["atlas"].startswith("reference-")]
         map_count = sum((event["event"], event.get("site")) == ("atlas-export", MAP_NAME) for event in events)
         totals = Counter(event["event"].replace("-", "_") for event in events)
-        return totals + Counter(faults=len(history.faults), atlas_maps=map_count)
+        final_count = sum(bool(event["export"]) for event in history.list_events("client", "final-atlas-state"))
+        return totals + Counter(faults=len(history.faults), atlas_maps=map_count, final_atlas_exports=final_count)
     run_ids = {run_id for run_id, plan in history.plans.items() if not plan["is_reference"]}
     mid_round_faults = [fault for fault in list_mid_round_faults(history) if not fault["is_part"]]
     summaries = (e for e in history.list_events("site", "send", "StepOutput") if e.get("is_summary"))

@@ -88,8 +88,10 @@ class History:
             )
         self.store_times = defaultdict(dict)
         """For each (action, run), when each node first stored that request."""
+        self._requested_sites = {}
         for event in self.list_events("server", "store-request") + self.list_events("site", "store-request"):
             self.store_times[event["action"], event["run"]].setdefault(event["node"], event["time"])
+            self._requested_sites[event["run"]] = event.get("sites")
         self.memberships = self._list_memberships()
         self.final_memberships = [membership for membership in self.memberships if not membership["previous_servers"]]
 
@@ -113,8 +115,8 @@ class History:
         return [process for process in self.processes if process.role in roles]
 
     def get_sites(self, run_id):
-        """Return the protein site and the RNA site of a run that a recorded client planned."""
-        return tuple(self.plans[run_id]["job"][:2])
+        """Return the protein site and the RNA site of a run's plan. For a run of an atlas, those of its request."""
+        return tuple(self.plans[run_id]["job"][:2] if run_id in self.plans else self._requested_sites[run_id])
 
     def get_partner(self, run_id, site):
         sites = self.get_sites(run_id)

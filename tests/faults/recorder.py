@@ -227,7 +227,7 @@ class Recorder:
 
     def _record_requests(self, previous, record):
         for action in set(list_requests(record)) - set(list_requests(previous)):
-            self.writer.write_event("store-request", action=action, run=record.run_id)
+            self.writer.write_event("store-request", action=action, run=record.run_id, sites=record.request.sites)
 
     def _install_log_wrappers(self):
         """A site's record counts as stored once its process shows it to others, which must follow the flushes."""

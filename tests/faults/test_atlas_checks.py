@@ -3,7 +3,12 @@
 import pytest
 
 from tests.faults.atlases import MAP_NAME
-from tests.faults.checks.atlases import check_atlases_keep_their_promises, check_audit_logs_list_every_atlas_release
+from tests.faults.checks.atlases import (
+    check_atlases_keep_their_promises,
+    check_atlases_outlast_later_faults,
+    check_audit_logs_list_every_atlas_release,
+)
+from tests.faults.checks.privacy import check_only_participants_hear_of_a_run, check_sites_send_only_aggregates
 from tests.faults.history import History
 from tests.faults.record import Process
 
@@ -51,6 +56,48 @@ def test_export_that_differs_from_its_reference_is_a_violation(index, fields, ex
 
 def test_atlas_that_stops_without_its_client_is_a_violation():
     assert "liveness: atlas repetition has not ended" in find_atlas_violations(list_atlas_events("repetition")[:3])[0]
+
+
+@pytest.mark.parametrize(
+    ("fields", "violation_count"),
+    [
+        pytest.param({}, 0, id="unchanged"),
+        pytest.param({"is_removed": True, "export": None}, 0, id="removed"),
+        pytest.param({"export": None}, 1, id="lost"),
+        pytest.param({"export": [1, "labels", ""]}, 1, id="other axes"),
+        pytest.param({"is_removed": True}, 1, id="exported after its removal"),
+        pytest.param({"is_removed": True, "export": None, "files": ["data/results/1"]}, 1, id="remaining file"),
+    ],
+)
+def test_final_state_of_an_atlas_must_follow_from_its_end(fields, violation_count):
+    state = {"event": "final-atlas-state", "atlas": "repetition", "site": SITE, "is_removed": False, "files": []}
+    state |= {"export": [1, "labels", "axes"], "text": ""}
+    client = create_process("client", "client", [*list_atlas_events("repetition"), state | fields])
+    history = History([create_process("server-1", "server", []), client])
+    assert len(list(check_atlases_outlast_later_faults(history))) == violation_count
+
+
+@pytest.mark.parametrize(("sites", "violation_count"), [(["protein-1", SITE], 0), (["protein-1", "rna-2"], 1)])
+def test_run_without_a_plan_has_the_sites_of_its_request(sites, violation_count):
+    request = {"event": "store-request", "action": "submit", "run": "1", "sites": sites, "time": 1.0}
+    processes = [
+        create_process("server-1", "server", [request]),
+        create_process(SITE, "site", [{"event": "receive", "type": "Step", "run": "1", "time": 2.0}]),
+    ]
+    assert len(list(check_only_participants_hear_of_a_run(History(processes)))) == violation_count
+
+
+@pytest.mark.parametrize(
+    ("message_type", "shape", "violation_count"),
+    [("AtlasSummary", [2, 64, 32], 0), ("AtlasSummary", [65, 32], 1), ("StepOutput", [64, 32], 1)],
+)
+def test_only_populations_of_an_atlas_leave_as_floating_point_values(message_type, shape, violation_count):
+    events = [
+        {"event": "send", "type": "Catalog", "datasets": {"digest": [4000, 400]}},
+        {"event": "send", "type": message_type, "shapes": [["<f4", shape]]},
+    ]
+    history = History([create_process("server-1", "server", []), create_process(SITE, "site", events)])
+    assert len(list(check_sites_send_only_aggregates(history))) == violation_count
 
 
 @pytest.mark.parametrize(("message_type", "kind"), [("AtlasSummary", "alignment"), ("Populations", "profiles")])

@@ -394,7 +394,7 @@ DOCTORED_RECORDS = [
         lambda d: d.remove_events("site", "receive", "Finish"),
     ),
     (
-        commits.check_results_come_from_the_last_commit,
+        commits.check_exports_come_from_succeeded_runs,
         lambda d: d.find_event("collector", "export").update(version=OTHER_DIGEST),
     ),
     (rounds.check_solves_use_one_round, solve_summary_of_previous_round),

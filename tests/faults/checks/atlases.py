@@ -1,7 +1,7 @@
 """The checks of the cluster `atlases`. No client plans its runs, so the checks that need a run's job do not apply."""
 
 from tests.atlas.load import find_atlas_violations
-from tests.faults.checks import commits, outcomes, privacy
+from tests.faults.checks import commits, outcomes, privacy, rounds
 from tests.faults.history import _LOSS_OF_BOTH_COPIES, CLOCK_TOLERANCE_SECONDS
 from tests.faults.recorder import ATLAS_AUDIT_KINDS
 
@@ -20,6 +20,19 @@ def check_atlases_keep_their_promises(history):
     return find_atlas_violations(list_atlas_events(history), is_reference_lost)
 
 
+def check_atlases_outlast_later_faults(history):
+    """After the last fault, each export is the one from the atlas's end, and nothing remains of a removed atlas."""
+    exports = {(event["atlas"], event["site"]): event for event in history.list_events("client", "atlas-export")}
+    for state in history.list_events("client", "final-atlas-state"):
+        name, site = state["atlas"], state["site"]
+        export = None if state["is_removed"] else exports.get((name, site))
+        expected = export and [export["version"], export["digest"], export["axes"]]
+        if state["export"] != expected:
+            yield f"in the end {site} of atlas {name} gives {state['export'] or state['text']}, expected {expected}"
+        if state["files"]:
+            yield f"{site} holds {state['files']} of the removed atlas {name}"
+
+
 def check_audit_logs_list_every_atlas_release(history):
     """Each summary and each table of populations has an entry from between its request and its reply."""
     for process in history.list_processes("site"):
@@ -34,8 +47,17 @@ def check_audit_logs_list_every_atlas_release(history):
 
 ATLAS_CHECKS = (
     check_atlases_keep_their_promises,
+    check_atlases_outlast_later_faults,
     check_audit_logs_list_every_atlas_release,
+    privacy.check_sites_send_only_aggregates,
+    privacy.check_only_participants_hear_of_a_run,
     privacy.check_audit_logs_list_every_message,
+    rounds.check_solves_use_one_round,
+    rounds.check_sites_get_scores_of_their_round,
+    rounds.check_sites_hold_parts_of_one_solution,
+    commits.check_commits_are_acknowledged,
+    commits.check_servers_commit_after_both_acknowledgements,
+    commits.check_results_come_from_the_last_commit,
     commits.check_logged_records_are_flushed,
     commits.check_announced_records_survive_restarts,
     commits.check_checkpoints_are_flushed,

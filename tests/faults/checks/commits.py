@@ -112,6 +112,9 @@ def check_results_come_from_the_last_commit(history):
         for site in history.get_sites(run_id) if status["state"] == "succeeded" else ():
             if finish_times.get((site, *list_commits(status)), math.inf) > status["time"] + CLOCK_TOLERANCE_SECONDS:
                 yield f"run {run_id} succeeded before {site} held its result of version {status['version']}"
+
+
+def check_exports_come_from_succeeded_runs(history):
     for export in history.exports:
         status = history.outcomes.get(export["run"], {})
         if (status.get("state"), status.get("version")) != ("succeeded", export["version"]):

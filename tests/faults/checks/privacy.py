@@ -5,6 +5,8 @@ from collections import defaultdict
 
 MAX_TOTAL_COUNT = 4096
 """An array with at most this many elements can be a table of totals, which has no meta-cell axis."""
+MAX_POPULATION_COUNT = 64
+"""Only an atlas's summary has floating-point arrays, and none of their axes is longer."""
 
 
 def check_sites_send_only_aggregates(history):
@@ -16,7 +18,8 @@ def check_sites_send_only_aggregates(history):
             cell_counts, metacell_counts = zip(*sizes[event["node"]], strict=True)
             is_small = math.prod(shape) <= MAX_TOTAL_COUNT or max(shape) <= max(metacell_counts)
             is_aggregate = is_small and max(shape, default=0) < min(cell_counts)
-            if data_type[1] not in "iu" or not is_aggregate:
+            is_population_table = event["type"] == "AtlasSummary" and max(shape, default=0) <= MAX_POPULATION_COUNT
+            if not (is_aggregate and (data_type[1] in "iu" or is_population_table)):
                 yield f"{event['node']} sent a {data_type} array of shape {shape} in {event['type']}"
         for name in event.get("identifiers", ()):
             yield f"{event['node']} sent a column of indices in the array {name} of {event['type']}"
