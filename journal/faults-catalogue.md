@@ -14,7 +14,7 @@ Every other server has a process for TLS.
 | `membership` | 6 sites of 4,000 cells, 5 servers at first, 5 shards | 12 runs in flight, otherwise like `burst` | 100: a quarter change the servers, which number 3 to 7. The others are every fault of a server, crashes, pauses, partitions, withdrawals, and sites' lost or restored disks |
 | `catch-up` | 4 sites of 4,000 cells, 3 servers, 2 shards | 4 runs in flight | 15 [scenarios](#catch-up-scenarios), one at a time |
 | `volumes` | The same, each server on one ext4 volume and each site on two | 8 runs in flight | 30 power losses and full volumes |
-| `atlases` | Like `catch-up` | 3 atlases in flight: submitted, cancelled and continued, or extended by a site. Three tenths are removed. About every second one gets no request until all its sites export it | 37 of single nodes, except a steward's removals |
+| `atlases` | Like `catch-up`, with two remote workers at each of two sites | 3 atlases in flight: submitted, cancelled and continued, or extended by a site. Three tenths are removed. About every second one gets no request until all its sites export it | 37 of single nodes, except a steward's removals |
 | `workers` | Like `catch-up`, with two [remote workers](../docs/workers.md) at each site. The references run without them | 12 runs in flight | 50: three quarters hit remote workers. The others are sites' crashes, pauses, lost disks and corrupt datasets |
 
 Each job first runs once without faults, as the **reference** for its repetitions. A steward exports results, and a

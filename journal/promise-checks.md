@@ -7,7 +7,7 @@
 
 | Promise | Mechanism | Checks |
 |---|---|---|
-| 1. A round is committed only when a server has durably recorded its version and both sites have acknowledged the same version. Results come only from committed rounds | Each site computes the version itself and flushes its checkpoint before it acknowledges. The server's ledger write after two equal acknowledgements is the commit. Export reads only the last commit of a succeeded run | `commits_are_acknowledged`, `servers_commit_after_both_acknowledgements`, `servers_store_commits_before_using_them`, `each_round_has_one_version`, `checkpoints_are_flushed`, `ledgers_are_flushed`, `logged_records_are_flushed`, `announced_records_survive_restarts`, `results_come_from_the_last_commit` |
+| 1. A round is committed only when a server has durably recorded its version and both sites have acknowledged the same version. Results come only from committed rounds | Each site computes the version itself and flushes its checkpoint before it acknowledges. The server's ledger write after two equal acknowledgements is the commit. Export reads only the last commit of a succeeded run | `commits_are_acknowledged`, `servers_commit_after_both_acknowledgements`, `servers_store_commits_before_using_them`, `each_round_has_one_version`, `checkpoints_are_flushed`, `ledgers_are_flushed`, `logged_records_are_flushed`, `announced_records_survive_restarts`, `results_come_from_the_last_commit`, `exports_come_from_succeeded_runs` |
 | 2. Every matching is computed from the summaries of one round | Every message carries the run, round, step and parent version, and one that does not fit is rejected. The version covers every array of the round | `solves_use_one_round`, `sites_get_scores_of_their_round`, `sites_hold_parts_of_one_solution` |
 | 3. After crashes, a run resumes from its last committed round and gives exactly the matching of an uninterrupted run | A round is a pure function of the spec and the parent version, so repeating it gives the same bytes | `runs_equal_their_references`, `exports_equal_their_references`, `runs_resume_from_the_last_commit`, `every_run_ends` |
 | 4. If a site stays unreachable past the round deadline, the run pauses. It is never completed with partial data | No step proceeds without both sites. The status names the absent site | `absent_sites_pause_their_runs`, and those of promise 1 |

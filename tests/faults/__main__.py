@@ -173,7 +173,8 @@ def main():
         parser.error("the cluster `volumes` cannot mount a loop device; run as root, or pass --skip-volumes")
     required_totals = ["sampled_summaries"] * (options.only != "atlases")
     if "atlases" in experiments:
-        required_totals += ["atlas_unattended_end", "atlas_maps", "atlas_export_refusal", "final_atlas_exports"]
+        required_totals += ["atlas_unattended_end", "atlas_maps", "atlas_export_refusal"]
+        required_totals += ["final_atlas_exports", "atlas_remote_calls"]
     required_totals += ["moved_requests"] * ("membership" in experiments and not options.kind)
     if "burst" in experiments and len(experiments["burst"].faults) >= 2 * len(ALL_FAULTS) and not options.kind:
         required_totals += [*OPERATION_TOTALS, "worker_faults"]

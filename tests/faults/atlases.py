@@ -5,6 +5,7 @@ import re
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from types import SimpleNamespace
 
 from fedmatch.client import Client
@@ -18,6 +19,7 @@ from tests.faults.history import REPAIR_TIMEOUT_SECONDS
 from tests.faults.injector import Injector
 from tests.faults.node_faults import NODE_FAULTS
 from tests.faults.record import RecordWriter, compute_short_digest
+from tests.faults.remote_worker_faults import start_remote_workers, wait_for_workers
 
 ATLAS_FAULTS = tuple(
     (kind, role) for kind, (_, roles) in NODE_FAULTS.items() for role in roles if "removal" not in kind
@@ -26,6 +28,8 @@ ATLAS_FAULTS = tuple(
 MAP_NAME = "map"
 """Stands for the researcher's map among the names of the sites."""
 _DRAIN_SECONDS = 240.0
+_SITES_WITH_WORKERS = ("protein-1", "rna-1")
+"""They get remote workers after the references."""
 
 
 class _Load(AtlasLoad):
@@ -97,6 +101,7 @@ def run_atlas_experiment(experiment, directory):
         RecordedCluster(directory, sites, experiment.server_count, experiment.shard_count, **options) as cluster,
         (cluster.record_directory / "injector.jsonl").open("ab") as injector_file,
         (cluster.record_directory / "client.jsonl").open("ab") as client_file,
+        ExitStack() as stack,
     ):
         cluster.prepare_synthetic_sites(experiment.cell_count)
         cluster.start_processes()
@@ -119,6 +124,7 @@ def run_atlas_experiment(experiment, directory):
         stop_time = time.monotonic()
         load.execute_references()
         injector.save_reference_state()
+        start_remote_workers(cluster, [cluster.nodes[name] for name in _SITES_WITH_WORKERS], stack)
         stop_time = float("inf")
         with ThreadPoolExecutor(experiment.concurrency) as executor:
             futures = [
@@ -142,6 +148,7 @@ def run_atlas_experiment(experiment, directory):
         load.record_list()
         load.record_final_states({site.name: site.directory for site in cluster.list_nodes("site")})
         for site in cluster.list_nodes("site"):
+            wait_for_workers(site)
             site.kill_process()
             collect_audit_log(site.directory, injector_writer)
     return cluster.record_directory

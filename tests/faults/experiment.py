@@ -110,7 +110,7 @@ def run_experiment(experiment, directory):
         print_stage(f"injecting {len(experiment.faults)} faults")
         injector.save_reference_state()
         if not set(REMOTE_WORKER_KINDS).isdisjoint(experiment.faults):  # The references have run without them.
-            start_remote_workers(cluster, stack)
+            start_remote_workers(cluster, sites, stack)
         load = start_tool("client", *load_arguments)
         injector.inject_faults(experiment)
         print_stage("waiting for the runs in flight")

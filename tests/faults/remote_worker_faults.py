@@ -60,9 +60,9 @@ class RecordedWorker:
         return content.rfind(b'"event":"ready"') > content.rfind(b'"event":"start"') and self.process.poll() is None
 
 
-def start_remote_workers(cluster, stack):
-    """Give each site its workers, which end when `stack` is closed."""
-    for site in cluster.list_nodes("site"):
+def start_remote_workers(cluster, sites, stack):
+    """Give each of `sites` its workers, which end when `stack` is closed."""
+    for site in sites:
         for number in range(1, _WORKER_COUNT + 1):
             worker = RecordedWorker(cluster, site, f"{site.name}-worker-{number}")
             worker.start_process()
