@@ -29,8 +29,10 @@ def test_results_export_the_same_values(archive, tmp_path):
 
 @pytest.mark.parametrize("archive", RELEASES[1:], indirect=True)
 def test_backups_restore_the_same_values(archive, tmp_path):
+    options = ["--accept-unverified"] if archive.release == "0.2.0" else []
     for site in SIDES:
-        run_command("restore", archive.directory / "expected" / f"backup-{site}.zip", "--directory", tmp_path / site)
+        backup_path = archive.directory / "expected" / f"backup-{site}.zip"
+        run_command("restore", backup_path, "--directory", tmp_path / site, *options)
         run_command("site", "confirm-withdrawals", "--directory", tmp_path / site, "--yes")
     for run_name, site in archive.list_results():
         assert_same_export(load_result(tmp_path / site, archive.run_ids[run_name]), archive.read_export(run_name, site))

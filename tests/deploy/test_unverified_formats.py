@@ -19,8 +19,8 @@ def archive(tmp_path):
     return extract_archive(tmp_path / "archive", "0.2.0")
 
 
-def restore_without_member(archive, tmp_path, pattern):
-    """Omit every copy of the first file that matches `pattern`."""
+def remove_member(archive, tmp_path, pattern):
+    """Return the path of a backup without any copy of the first file that matches `pattern`."""
     with (
         zipfile.ZipFile(archive.directory / "expected" / "backup-rna.zip") as source,
         zipfile.ZipFile(tmp_path / "incomplete.zip", "w") as target,
@@ -32,16 +32,22 @@ def restore_without_member(archive, tmp_path, pattern):
         for member in source.namelist():
             if member.partition("/")[2] not in ("", omitted_path):
                 target.writestr(member, source.read(member))
-    restore_backup(tmp_path / "incomplete.zip", tmp_path / "restored")
+    return tmp_path / "incomplete.zip"
 
 
-UNNOTICED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no other member refers to the file")
+@pytest.mark.parametrize("pattern", ["data/audit/*", "data/releases/*"])
+def test_backup_of_format_1_is_refused_without_a_declaration(archive, tmp_path, pattern):
+    with pytest.raises(InputError, match=r"listed no members.* pass --accept-unverified"):
+        restore_backup(remove_member(archive, tmp_path, pattern), tmp_path / "restored")
+    assert not (tmp_path / "restored").exists()
 
 
-@pytest.mark.parametrize("pattern", ["node/catalog/cells.json", pytest.param("data/audit/*", marks=UNNOTICED)])
-def test_backup_of_format_1_without_a_file_is_reported(archive, tmp_path, pattern):
-    with pytest.raises(InputError, match="damaged"):
-        restore_without_member(archive, tmp_path, pattern)
+@pytest.mark.parametrize(
+    ("pattern", "loss"), [("node/catalog/cells.json", "the registration"), ("data/audit/*", "audit entries of run")]
+)
+def test_backup_of_format_1_without_a_file_is_reported(archive, tmp_path, pattern, loss):
+    with pytest.raises(InputError, match=f"damaged.* it lacks {loss}"):
+        restore_backup(remove_member(archive, tmp_path, pattern), tmp_path / "restored", accepts_unverified=True)
 
 
 @pytest.mark.parametrize("disk", ["data", "mirror"])

@@ -51,6 +51,9 @@ def restore_node(
     data_directory: Annotated[
         Path | None, typer.Option("--data", help="A new data directory. Default: as in the backup.")
     ] = None,
+    accepts_unverified: Annotated[
+        bool, typer.Option("--accept-unverified", help="Site: restore a backup of 0.2.0, which lists no members.")
+    ] = False,
 ) -> None:
     """Create a node's directory from a backup. Stop the original node before you start the restored one."""
     from fedmatch.deploy.backup import restore_backup
@@ -61,6 +64,7 @@ def restore_node(
             directory,
             data_directory=data_directory,
             mirror_directory=mirror_directory,
+            accepts_unverified=accepts_unverified,
             report_progress=report_progress,
         )
     print(f"Restored {manifest.role} {manifest.name} in {directory}, as of {manifest.time:%Y-%m-%d %H:%M:%SZ}.")

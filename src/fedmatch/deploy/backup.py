@@ -30,7 +30,7 @@ from fedmatch.deploy.backup_format import (
     verify_members,
 )
 from fedmatch.deploy.backup_losses import list_new_losses, repair_node
-from fedmatch.deploy.lost_results import list_incomplete_runs, list_unregistered_digests
+from fedmatch.deploy.lost_results import list_incomplete_runs, list_unaudited_runs, list_unregistered_digests
 from fedmatch.errors import FedmatchError, InputError, UnavailableError, is_transient_error
 from fedmatch.pki.identity import Identity, Role
 from fedmatch.pki.signatures import read_identity
@@ -326,9 +326,13 @@ def restore_backup(
     *,
     data_directory: Path | None = None,
     mirror_directory: Path | None = None,
+    accepts_unverified: bool = False,
     report_progress: ReportProgress = lambda stage, fraction: None,
 ) -> Manifest:
-    """Create the node `directory` from a backup. A site's mirror may have survived; its files are then kept."""
+    """Create the node `directory` from a backup. A site's mirror may have survived; its files are then kept.
+
+    A site's backup of format 1 needs `accepts_unverified`, because its completeness cannot be verified.
+    """
     marker_path = directory / _MARKER_NAME
     with open_archive(backup_path) as archive:
         manifest = read_manifest(archive)
@@ -346,6 +350,13 @@ def restore_backup(
         sizes = {path: archive.getinfo(member).file_size for member, path in targets if not path.exists()}
         check_disk_space(sizes, "the restore")
         verify_members(archive, manifest)
+        is_unverified = manifest.format_version == 1 and manifest.role == "site"
+        if is_unverified and not accepts_unverified:
+            raise InputError(
+                f"the backup {backup_path} was written by fedmatch 0.2.0, which listed no members, so missing audit "
+                "entries or received releases cannot always be detected. Restore a newer backup, or pass "
+                "--accept-unverified and then check `fedmatch site audit` and the exports"
+            )
         create_directory(directory)
         write_file(marker_path, marker)
         for parent in sorted({path.parent for _, path in targets}):
@@ -367,7 +378,7 @@ def restore_backup(
     marker_path.replace(directory / _COMPLETION_NAME)
     sync_path(directory)
     # A surviving mirror has the records of later runs, whose registrations an intact backup lacks.
-    if manifest.format_version == 1 and manifest.role == "site" and not (layout.mirror_directory / "records").exists():
+    if is_unverified and not (layout.mirror_directory / "records").exists():
         _check_restored_runs(layout, backup_path)
     if manifest.role == "site":
         _complete_site(layout)
@@ -388,6 +399,7 @@ def _check_restored_runs(layout: SiteLayout, backup_path: Path) -> None:
     """Format 1 has no list of members, but its run records show which files there must be."""
     losses = [f"the registration of dataset {digest}" for digest in list_unregistered_digests(layout)]
     losses += [f"the result or a release of run {run_id}" for run_id in list_incomplete_runs(layout)]
+    losses += [f"audit entries of run {run_id}" for run_id in list_unaudited_runs(layout)]
     if losses:
         raise InputError(
             f"the backup {backup_path} is damaged, or its site was: it lacks {format_names(losses)}. "

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from fedmatch.pki.signatures import read_identity
+from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.deliveries import describe_lost_releases
@@ -32,6 +33,16 @@ def list_unregistered_digests(layout: SiteLayout) -> list[str]:
     )
     digests = {request.spec.get_dataset(request.get_side(site)) for request in requests}
     return sorted(digests - {item.info.digest for item in list_all_registrations(layout)})
+
+
+def list_unaudited_runs(layout: SiteLayout) -> list[str]:
+    """Return the runs with a committed round but no audit entry of it. The entry is durable before a summary leaves."""
+    audited_rounds = {(entry.run_id, entry.round_index) for entry in read_audit_entries(layout)}
+    return [
+        record.run_id
+        for record in list_runs(layout)
+        if any((record.run_id, round_index) not in audited_rounds for round_index in range(len(record.commits)))
+    ]
 
 
 def list_deleted_stores(layout: SiteLayout) -> Iterator[str]:
