@@ -8,6 +8,7 @@ from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.protocol.spec import SIDES, Link, Parameters, Spec
 from fedmatch.synthetic.scoring import compute_accuracy, score_cells
 from tests.method.harness import compute_result, run_in_process
+from tests.method.tissues import match_tissues
 
 
 def get_matching(run, datasets, labels):
@@ -36,10 +37,7 @@ def test_site_only_cells_stay_unmatched(site_only_case, site_only_run):
 
 @pytest.fixture(scope="module")
 def unmatched_shares(site_only_case, spec):
-    """The unmatched shares of the site-only and the shared cells, by seed.
-
-    Populations are judged as a whole, so the first has 3 levels.
-    """
+    """The unmatched shares of the site-only and the shared cells, by seed."""
     is_shared, shares = np.isin(*site_only_case.labels), []
     for seed in range(16):
         parameters = msgspec.structs.replace(spec.parameters, seed=seed)
@@ -55,9 +53,15 @@ def test_site_only_cells_stay_unmatched_on_average(unmatched_shares):
     assert shared.max() < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with some seeds, a third of them have enough support")
 def test_site_only_cells_stay_unmatched_with_every_seed(unmatched_shares):
     assert unmatched_shares[0].min() > 0.7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="real compositions differ as much as a missing type does")
+def test_site_only_cells_of_real_data_stay_unmatched(tissues):
+    protein, rna = (tissues.prepare_tissue("cytof_marrow", side) for side in SIDES)
+    run = match_tissues(protein, rna, tissues.read_links("cytof_marrow"))
+    assert (compute_result(run, "protein")["pair"][protein.labels == "Basophils"] < 0).mean() > 0.7
 
 
 def test_confident_cells_have_fewer_errors(site_only_case, site_only_run):
