@@ -82,7 +82,7 @@ if __name__ == "__main__":
     rows = []
     for rule in RULES:
         with ProcessPoolExecutor(4) as executor:
-            rows += executor.map(measure_case, *zip(*((rule, *case) for case in list_cases())))
+            rows += executor.map(measure_case, *zip(*((rule, *case) for case in list_cases()), strict=True))
     table = pd.DataFrame(rows)
     print(table[table["rule"] == "current"].round(3).to_string())
     for value in ("accuracy", "wrong"):

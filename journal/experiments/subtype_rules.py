@@ -70,7 +70,9 @@ def omit_unsupported_votes(own, partner, agreement):
 
 def compare_signatures(own, partner, agreement):
     """Signatures are not fitted, so they do not depend on the seed."""
-    log_ratios, typical = fit_composition(*(side._replace(vectors=side.signatures) for side in (own, partner)), agreement, 4)
+    log_ratios, typical = fit_composition(
+        *(side._replace(vectors=side.signatures) for side in (own, partner)), agreement, 4
+    )
     return -log_ratios / compute_unit(own, partner, typical)
 
 
@@ -126,11 +128,20 @@ def main():
         list(executor.map(cache.prepare_input, inputs))
         for rule in sys.argv[4:] or RULES:
             records = executor.map(partial(measure_rule, cache, rule), [run for *_, run in runs])
-            rows += [{"group": group, "name": name, "rule": rule} | record for (group, name, _), record in zip(runs, records)]
+            rows += [
+                {"group": group, "name": name, "rule": rule} | record
+                for (group, name, _), record in zip(runs, records, strict=True)
+            ]
     table = pd.DataFrame(rows)
     table["below 0.7"] = table[[f"{side}_site_only_unmatched" for side in SIDES]].lt(0.7).mean(axis=1)
     columns = [f"{side}_{name}" for name in ("accuracy", "macro_recall", "site_only_unmatched") for side in SIDES]
-    print(table.groupby(["group", "rule"], sort=False)[[*columns, "below 0.7", "failed"]].mean().sort_index(level=0, sort_remaining=False).round(4).to_string())
+    print(
+        table.groupby(["group", "rule"], sort=False)[[*columns, "below 0.7", "failed"]]
+        .mean()
+        .sort_index(level=0, sort_remaining=False)
+        .round(4)
+        .to_string()
+    )
     for side in SIDES:
         print(table.pivot_table(f"{side}_accuracy", "name", "rule", sort=False).round(3).to_string())
 

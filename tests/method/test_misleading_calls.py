@@ -120,18 +120,33 @@ def test_a_run_whose_lineage_check_cannot_run_needs_a_declaration(tissues, linea
     assert (cause in (report.failure or report.warning or "")) == (lineages != BLOOD)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without their markers, B cells are unknown or miscalled")
-def test_an_undeclared_lineage_with_dim_markers_is_not_matched_with_rna_that_lacks_it(tissues):
-    b_labels = ["B", "B precursor", "Plasma"]
+B_LABELS = ["B", "B precursor", "Plasma"]
+
+
+@pytest.fixture(scope="module")
+def dim_lineage_case(tissues):
+    """The protein tissue, whose B markers are dim, and its undeclared run with RNA that lacks B cells."""
     protein = tissues.prepare_tissue(
         "cytof_marrow", "protein", None, lambda cells: dim_panel(cells, {"B": DEFINING_MARKERS["B"]})
     )
     rna = tissues.prepare_tissue(
-        "cytof_marrow", "rna", None, lambda cells: cells[~cells.obs["label"].isin([*b_labels, "unlabelled"])]
+        "cytof_marrow", "rna", None, lambda cells: cells[~cells.obs["label"].isin([*B_LABELS, "unlabelled"])]
     )
-    run = match_tissues(protein, rna, tissues.read_links("cytof_marrow"))
-    is_b_cell = np.isin(protein.labels, b_labels)
+    return protein, match_tissues(protein, rna, tissues.read_links("cytof_marrow"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without their markers, B cells are unknown or miscalled")
+def test_an_undeclared_lineage_with_dim_markers_is_not_matched_with_rna_that_lacks_it(dim_lineage_case):
+    protein, run = dim_lineage_case
+    is_b_cell = np.isin(protein.labels, B_LABELS)
     assert run.reports[-1].failure or (compute_result(run, "protein")["pair"][is_b_cell] >= 0).mean() < 0.5
+
+
+def test_an_undeclared_run_warns_only_if_many_metacells_are_unknown(tissues, dim_lineage_case):
+    assert "of the protein meta-cells have no recognisable lineage" in dim_lineage_case[1].reports[-1].warning
+    protein, rna = (tissues.prepare_tissue("cytof_marrow", side) for side in ("protein", "rna"))
+    report = match_tissues(protein, rna, tissues.read_links("cytof_marrow")).reports[-1]
+    assert (report.failure, report.warning) == (None, None)
 
 
 def test_a_lineage_with_called_cells_is_not_reported_as_undetected(tissues):

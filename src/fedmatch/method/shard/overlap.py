@@ -212,3 +212,14 @@ def find_skipped_check(overlap: Overlap) -> str | None:
         f"the lineage tables recognise too few {' and '.join(sides)} meta-cells to check that both datasets have the "
         "same lineages, so cells without a counterpart may be matched"
     )
+
+
+def find_partial_check(overlap: Overlap) -> str | None:
+    """Return a warning if the unknown meta-cells of an undeclared run could hide `max_unshared_share` unshared ones."""
+    share, side = max((site.shares.get("unknown", 0), side) for side, site in overlap.sites.items())
+    if overlap.is_declared or share < METHOD.max_unshared_share:
+        return None
+    return (
+        f"the lineages are not declared and {share:.0%} of the {side} meta-cells have no recognisable lineage, so "
+        "cells without a counterpart may be matched"
+    )

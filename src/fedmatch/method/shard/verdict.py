@@ -9,6 +9,7 @@ from fedmatch.method.shard.matching import Doubt, Matching
 from fedmatch.method.shard.overlap import (
     DECLARATION_ADVICE,
     find_doubtful_overlap,
+    find_partial_check,
     find_skipped_check,
 )
 from fedmatch.protocol.spec import SIDES
@@ -68,6 +69,6 @@ def decide_verdict(overlap: Overlap, link_test: LinkTest, matching: Matching, ac
     causes, remedy = [doubt.cause for doubt in doubts], ". ".join(doubt.remedy for doubt in doubts)
     if doubts and not accept_inconclusive:
         return Verdict(f"the quality check is inconclusive: {_SEPARATOR.join(causes)}. {remedy}; {_OVERRIDE}")
-    if cause := _SEPARATOR.join(filter(None, dict.fromkeys((*causes, skipped_check)))):
+    if cause := _SEPARATOR.join(filter(None, dict.fromkeys((*causes, skipped_check or find_partial_check(overlap))))):
         return Verdict(warning=f"The quality check is inconclusive: {cause}. Confirm the result with known biology.")
     return Verdict()
