@@ -43,3 +43,11 @@ A backup is an uncompressed ZIP file. `backup.json` holds `format_version` (3), 
 `mirror/`. A file of the mirror that equals its copy below `data/` is only listed in `mirrored_paths`.
 Version 1 has no list of members. `restore` refuses it without a key, a certificate or a mirrored file. If it lacks the
 registration or the result of a succeeded run, `restore` writes the rest, names the loss and exits with 2.
+
+**Backups of 0.2.0.** Format 1 lists only the files whose two copies were equal, and 0.2.0 did not verify a site first. Its audit entries
+have no chain, and its run records list no received release, so nothing can prove such a backup complete.
+
+| Option | Result |
+|---|---|
+| Compare the audit log with the ledger: a committed round needs an entry | It finds a missing segment with rounds, but none with only catalogs or releases, and no missing release. Added |
+| Refuse a site's backup without `--accept-unverified` | Chosen. It breaks a script that restores such a backup; the message names the option |

@@ -71,3 +71,19 @@ yourself. These need `--drop-feature` or `--keep-feature`, or for genes in `matc
 - A name without a type that can be a gene or an antibody (`CD22`), as after an outer join.
 - Genes with three or more names that only antibodies have (`CD45RA`), because `CD4` can then be either.
 - Genes of two species: `GRCh38_CD4`, `mm10___Cd4`.
+
+### No exact identity
+
+A zero-filled panel is a set of cells that is exactly zero in a block of markers, so I tried to refuse on that alone.
+`experiments/zero_blocks.py` fills a quarter of the markers with zeros in a random third of the cells, eight times for each of seven real panels.
+
+| Panels | Zeros | Markers that a third of the cells lack together: unmodified; filled | Refused today |
+|---|---|---|---|
+| Five dense ones | Up to 7% | At most 1; 3 to 6.5 on average | 40 of 40 |
+| `teaseq` | 19% | 4; 4 | 8 of 8 |
+| `mibi_dcis` | 82% | 8; 6 to 8 | 0 of 8 |
+
+The blocks are found greedily, among the markers that a tenth of the cells have. The identity holds in the unmodified `mibi_dcis` and `teaseq` too,
+so a refusal on it refuses right files. So does a required declaration for every file with 60% zeros, and a user who did not know
+of the merge would give it. Neither was built. The undetected draws have an accuracy of 0.717 to 0.778, with a mean of 0.749,
+against 0.744 unmodified; 11% to 16% of their cells get a wrong lineage, against 15%.

@@ -104,6 +104,27 @@ refused it only because it misread the subset's value scale. The links are then 
 
 The doubtful share does not separate them (0.19 in a right run, 0.12 in a wrong one). The second generator, which has no lineage genes, has 8.5 or more.
 
+## Further attempts
+
+`experiments/lineage_rules.py` tries rules without a new limit against the two cases that remain. The counts are of the benchmark's succeeded runs, with one seed.
+
+| A dim lineage in an undeclared run: 34% and 35% wrong | Those two runs | Cost |
+|---|---|---|
+| Refuse if a tenth is unknown, and both sites lack a lineage whose pan marker the panel has | Refused | So are the unmodified spleen and `mibi_dcis`, and two pairs of sorted B cells without any error |
+| Leave unknown protein meta-cells unmatched | 12% and 14% wrong | Accuracy falls by 0.02 to 0.08 in the four tissues |
+| Scale each marker by its own maximum alone, so that a dim one counts in full | Refused | So is the unmodified `cytof_marrow`; declared, it loses 0.15, and `teaseq` 0.04 |
+| **Warn if a tenth of a site is unknown** | Warned | No matching changes. 17 of 81 undeclared runs get the warning, and 10 of those are over 10% wrong. Of the other 64, 9 are, by at most 20% |
+
+Of eight draws of `mibi_dcis` with 3% or 5% tumour doublets that are declared as epithelium, five succeed, with 47% of the RNA cells in a wrong lineage.
+
+| Declared doublets | Of those five | Cost |
+|---|---|---|
+| A declared lineage that the undeclared calls do not detect is unconfirmed | Three are undetected | It refuses 26 of 555 declared runs that are at most 17% wrong, among them eight simulated tissues |
+| Declared runs subtract the lineage deficit from the support too | None changes | None on the real pairs |
+| Scale each marker by its own maximum alone | All eight succeed | As above |
+
+A cell with a tumour cell attached and a rare, real tumour have the same markers, and only the declaration tells them apart. Both expected failures stay.
+
 ## Unknown meta-cells
 
 **Problem.** An unknown meta-cell permitted every lineage. With a third of the RNA of `mibi_dcis` under the donor floor, such meta-cells were 1% of the

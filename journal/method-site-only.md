@@ -37,3 +37,50 @@ one full-size shifted case it unmatched 42% to 96%, by seed, of a type that was 
 
 Held-out recall is 0.60 to 0.80, so the target is missed on the protein side. A factor of 0.55 instead of 0.38, with larger
 exempt groups, raised recall by 0.09 and cost 0.011 of accuracy everywhere; accuracy was preferred.
+
+## Seeds that miss a subtype
+
+**Problem.** In `tests/method/test_accuracy.py`, 8 of 32 seeds matched 36% to 67% of the site-only protein cells, and the others 13%.
+Those cells were confidently wrong: their mean `match_score` was 0.85, against 0.86 for the shared types.
+
+**Cause.** The MAIT cells were always found, with a [deficit](method-support.md#missing-subtypes) of 9 to 13. The macrophages, in four
+populations, had 3.5 to 8.1, and a population loses its support at about 4.4. The early rounds pair them with monocytes, so the embedding
+is fitted to make the two alike, and how far it gets depends on the sample: the RNA monocytes gave them a share of 0.8% to 1.8%, against
+their own 4.9%. Without sampling, 2 of 32 seeds still failed. The remaining 13% are in populations that mostly hold a shared type.
+
+I first guessed that the EM stopped too early, and then that the partner's site-only cells voted for the macrophages. Both were wrong.
+
+`experiments/subtype_rules.py` compares the rules; none has a new constant. Entries are protein / RNA. Accuracy is the difference in
+thousandths. The first six rows are of four biologies and seeds, the last five of six others.
+
+| Rule | Failing seeds of 32 | Simulated site-only cells unmatched | Accuracy, other simulations | Accuracy, real data |
+|---|---|---|---|---|
+| The embedding's deficit (before) | 8 | 0.77 / 0.52 | | |
+| 64 iterations instead of 4 | 8 | 0.76 / 0.52 | 0 / +1 | 0 / 0 |
+| The partner's unsupported populations do not vote | 25 | 0.69 / 0.52 | 0 / +1 | 0 / 0 |
+| Unmatched from the limit of 3.2 on, without a slope | 0 | 0.87 / 0.65 | -5 / -7 | -2 / -7 |
+| Beyond the limit, neighbours share their highest deficit | 1 | 0.83 / 0.52 | -4 / 0 | 0 / 0 |
+| The deficit of the signatures instead | 0 | 0.59 / 0.40 | -14 / -7 | -3 / +11 |
+| The embedding's deficit (before) | 8 | 0.56 / 0.74 | | |
+| Unmatched only if both deficits exceed the limit | 0 | 0.52 / 0.70 | +3 / +1 | 0 / +7 |
+| The larger deficit if both exceed it, and otherwise none | 0 | 0.52 / 0.70 | +6 / +3 | 0 / +7 |
+| As before, and unmatched if both exceed it | 0 | 0.59 / 0.80 | -4 / -4 | 0 / 0 |
+| **The larger deficit if the embedding's exceeds it** | 0 | 0.59 / 0.80 | -1 / -2 | 0 / 0 |
+
+**Choice.** The last rule only unmatches more, and no real dataset loses accuracy. Of the 1,853 runs with missing lineages, traces and
+dim markers, it changes 17 and refuses none. Requiring both deficits would return 0.044 to the RNA of `mimitou` and 0.013 to that of
+`teaseq`, but would match more site-only cells, and a wrong match is worse than none.
+
+**Left.** This removes the dependence on the seed in one case, and not the limit. On real data the compositions differ so much that a
+missing subtype does not stand out. Over three seeds, before the change:
+
+| Site-only cells | Share of the site | Matched | Median `match_score`; of right matches |
+|---|---|---|---|
+| `cytof_blood`, protein: granulocytes and four other types | 29% | 99% | 0.84; 0.87 |
+| `cytof_marrow`, protein: basophils | 7% | 100% | 0.69; 0.87 |
+| `cytof_marrow`, RNA: three types | 13% | 91% | 0.77; 0.87 |
+| `mibi_breast`, RNA: plasmablasts | 6% | 100% | 0.87; 0.87 |
+| `mibi_dcis`, protein: mast cells and neutrophils | 2% | 98% | 0.78; 0.87 |
+
+The score ranks right matches above them with an AUROC of 0.59 to 0.90, so it is no safe filter. The expected failure is now the basophils' case.
+A user who has labels can exclude such a type with a filter.

@@ -128,7 +128,7 @@ minus the other two.
 |---|---|---|
 | Similarity | The agreement of its signature with those of the partners that it chooses, relative to the run's good populations, averaged over similar populations | A lineage that the partner lacks |
 | Lineage deficit | How much rarer its lineage is at the partner. Omitted if the run uses declared lineages | A large lineage that is matched to a few stray cells |
-| Subtype deficit | How much rarer the population is at the partner, if the compositions agree elsewhere. Omitted if a dataset has a mixed lineage, whose subtypes are averaged | A missing subtype beside a shared one |
+| Subtype deficit | How much rarer the population is at the partner, if the compositions agree elsewhere. Beyond its limit, the same deficit of the signatures counts if it is larger. Omitted if a dataset has a mixed lineage, whose subtypes are averaged | A missing subtype beside a shared one |
 
 | Support | Result |
 |---|---|
@@ -210,6 +210,7 @@ A run that fails its verdict ends as `failed` with the reason, and has no matchi
 | A declaration omits a lineage | 0 | Inconclusive |
 | 25% of a site's meta-cells are of lineages that are unconfirmed at the partner, and have under 0.6 of that share there | 0 | Inconclusive |
 | Not declared: a site has no usable calls, or over 35% of its meta-cells are unknown | 0 | Inconclusive. If a dataset declares `none` or has no feature of any lineage, it succeeds with that warning |
+| Not declared: at least 10% of a site's meta-cells are unknown | 8 | Succeeds with a warning |
 | Not declared: at least 10% of a site's meta-cells are unshared, or of a lineage that is 12 times rarer at the partner | 0 | Inconclusive |
 | 30% of a site's meta-cells are of lineages whose distinct meta-cells are 12 times rarer at the partner, and whose calls have under 0.43 of that share. The lymphocytes of a declared image are exempt | 0 | Inconclusive |
 | Declared: 30% of an image's meta-cells are lymphocytes of lineages that the partner lacks | 0 | Inconclusive |
