@@ -11,7 +11,7 @@ import os
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any
 
 _BUFFER_BYTES, _ALIGNMENT = 4 << 20, 4096
 
@@ -97,6 +97,6 @@ class _DirectReader(io.FileIO):
         return False
 
 
-def open_direct_reader(path: Path) -> BinaryIO:
+def open_direct_reader(path: Path) -> io.BufferedReader:
     """Open `path` for reads of a given size. They return what the disk holds, and not a cached copy."""
     return io.BufferedReader(_DirectReader(path))

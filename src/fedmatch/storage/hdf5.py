@@ -63,7 +63,7 @@ def write_hdf5_file(
 ) -> None:
     """Create `path` with the `options` of `h5py.File`, and let `write_content` fill it.
 
-    With `is_direct`, large writes bypass the page cache. That suits a file that is flushed, and not read at once.
+    With `is_direct`, large writes bypass the page cache. That suits a file that is not read through it afterwards.
     """
 
     def write_file() -> None:

@@ -7,10 +7,11 @@ from pathlib import Path
 from xxhash import xxh3_128
 
 from fedmatch.errors import InputError
+from fedmatch.storage.direct import open_direct_reader
 
 
 def compute_output_digest(path: Path) -> str:
-    with path.open("rb") as file:
+    with open_direct_reader(path) as file:
         return hashlib.file_digest(file, xxh3_128).hexdigest()
 
 
