@@ -85,3 +85,10 @@ def test_swap_is_flagged_although_one_label_never_wins_among_the_others():
     truth, weights = np.repeat([0, 1, 2], 100), np.ones(300)
     partners = [PartnerLabels(names, truth, weights) for names in ("ABC", "ABB", "ABB", "CBA")]
     assert [item.swapped_labels for item in compare_partners(partners)][-1] == [("A", "C")]
+
+
+def test_confusion_in_one_direction_is_no_swap():
+    """The last partner gives most cells of A the label B, but the cells that it labels A are A."""
+    truth = np.repeat([0, 0, 1], [30, 900, 30])
+    partners = [PartnerLabels("AB", codes, np.ones(960)) for codes in (truth, truth, np.repeat([0, 1], [30, 930]))]
+    assert [item.swapped_labels for item in compare_partners(partners)] == [[], [], []]

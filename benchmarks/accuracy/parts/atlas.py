@@ -1,6 +1,7 @@
 """The consensus and the embedding of an atlas, on real datasets that are divided among sites."""
 
 from collections.abc import Iterator
+from functools import partial
 from itertools import combinations, product
 from typing import NamedTuple
 
@@ -77,6 +78,21 @@ def _list_held_out_consortia() -> list[tuple[str, str, list[Input], list[Input]]
     ]
 
 
+def _list_test_consortia() -> list[tuple[str, str, list[Input], list[Input]]]:
+    """These were defined after the false warnings of the held-out consortia had been inspected."""
+    floor, no_floor = f"{_DEFAULT}, test", f"{_NO_FLOOR}, test"
+    dcis = {count: _split_input("mibi_dcis", "protein", count, "donor", has_donors=True) for count in (5, 6, 7)}
+    breast = _split_input("mibi_breast", "protein", 3, "donor", has_donors=True)
+    mix_rna = partial(_mix_input, "mibi_dcis", "rna", has_donors=True)
+    return [
+        ("mibi_dcis, sixths", floor, dcis[6][:4], mix_rna(4, 11)),
+        ("mibi_dcis, sevenths", floor, dcis[7][4:], mix_rna(3, 12)),
+        (_TWO_STUDIES, floor, breast[:2] + dcis[5][2:4], mix_rna(4, 13)),
+        *((name, no_floor, *(_thin_input(name, side, 3) for side in SIDES)) for name in ("teaseq", "mimitou")),
+        ("codex_spleen_stvea", no_floor, *(_mix_input("codex_spleen_stvea", side, 3, 1) for side in SIDES)),
+    ]
+
+
 def list_consortia(settings: Settings) -> Iterator[tuple[str, str, list[Input], list[Input]]]:
     """Yield the name, the case, and the protein and RNA sites. Under a floor, four RNA donors cannot be divided."""
     dcis = [_split_input("mibi_dcis", side, 4, "donor") for side in SIDES]
@@ -90,7 +106,7 @@ def list_consortia(settings: Settings) -> Iterator[tuple[str, str, list[Input], 
     ]
     for name, seed in product(("teaseq", "mimitou"), _SPLIT_SEEDS):
         consortia.append((f"{name}, split {seed}", _NO_FLOOR, *(_thin_input(name, side, seed) for side in SIDES)))
-    consortia += _list_held_out_consortia()
+    consortia += _list_held_out_consortia() + _list_test_consortia()
     return (item for item in consortia if {site.source for site in item[2] + item[3]} <= set(settings.datasets))
 
 

@@ -34,12 +34,13 @@ def find_swapped_labels(table: Array, names: Sequence[str], is_tested: Array) ->
 
     `table[a, b]` is the others' vote for label `b` on what the source labels `a`. It is normalised by its row and its
     column, so that rare labels count like frequent ones. A label that the others never give is another name, no swap.
+    Each of the two labels must gain, because a source that merges them has swapped nothing.
     """
     totals = table.sum(axis=1).astype(float)[:, None] * table.sum(axis=0)
     overlaps = np.divide(table, np.sqrt(totals), out=np.zeros(table.shape), where=totals > 0)
-    gains = overlaps + overlaps.T - overlaps.diagonal()[:, None] - overlaps.diagonal()
-    is_tested = is_tested & (totals.diagonal() > 0)
-    is_swapped = np.triu((gains > _MIN_SWAP_GAIN) & is_tested[:, None] & is_tested)
+    gains = overlaps - overlaps.diagonal()[:, None]
+    is_gaining = (gains > 0) & (is_tested & (totals.diagonal() > 0))[:, None]
+    is_swapped = np.triu((gains + gains.T > _MIN_SWAP_GAIN) & is_gaining & is_gaining.T)
     return [(names[first], names[second]) for first, second in np.argwhere(is_swapped)]
 
 
