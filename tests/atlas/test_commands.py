@@ -176,6 +176,9 @@ def test_export_warns_of_a_partner_whose_labels_are_swapped(cluster, client, sta
     complete_atlas(client, "swapped")
     description = load_atlas(directory, "swapped").uns["atlas"]
     assert f"rna-2/synthetic appears to swap the labels {first!r} and {second!r}" in description["label_warning"]
+    third = expected.obs["atlas_label"].value_counts().index[2]
+    assert all(third in labels for labels in json.loads(description["unmapped_labels"]).values())
+    assert description["label_warning"].count(repr(third)) == 1
     shares = [json.loads(item["agreement"])["rna-2/synthetic"] for item in (description, expected.uns["atlas"])]
     assert shares[0] < shares[1] - 0.1
 

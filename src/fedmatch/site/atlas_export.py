@@ -176,15 +176,14 @@ class AtlasFields:
         }
         if "supersede" in atlas.actions:
             messages["notice"].append(f"researcher {header.researcher} has replaced this version of the atlas")
-        label_lists = {partner: ", ".join(map(repr, labels)) for partner, labels in omitted.items()}
         messages["label_warning"] = [
-            f"the label map omits these labels of {partners}, which keep their names: {text}"
-            for partners, text in _group_partners(label_lists)
-        ] + [
             f"{partner} appears to swap the labels {first!r} and {second!r}, compared with the other partners"
             for partner, agreement in agreements.items()
             for first, second in agreement.swapped_labels
         ]
+        if omitted:  # The partners' lists are nearly equal, and `unmapped_labels` has each.
+            labels = ", ".join(map(repr, sorted(set().union(*omitted.values()))))
+            messages["label_warning"].insert(0, f"the label map omits these labels, which keep their names: {labels}")
         return description | {key: escape_text("; ".join(texts)) for key, texts in messages.items() if texts}
 
 
