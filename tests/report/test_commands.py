@@ -22,6 +22,7 @@ from fedmatch.errors import InputError
 from fedmatch.site.export import export_result, load_result
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.tombstones import read_removed_runs
 from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels, get_links
 from tests.report.samples import read_rows
 from tests.system.commands import run_command, run_json_command, wait_until
@@ -291,6 +292,14 @@ def test_dashboard_names_the_absent_site_resumes_cancels_and_outlasts_the_server
     expect(page.locator("#connection")).to_be_hidden()
 
 
+def test_steward_removes_a_run_by_its_name_or_prefix(cluster, client):
+    directory = get_node_directory(cluster.directory, "rna-1")
+    run_id = client.wait_for_run(client.submit_run("protein-1", "rna-1", name="obsolete", seed=8).run_id).run_id
+    for text in ("obsolete", "obsolete", run_id[:8]):
+        run_command("site", "remove-run", text, "--directory", directory)
+        assert run_id in read_removed_runs(load_layout(directory))
+
+
 def test_name_selects_a_run_in_commands_lists_and_exports(cluster, client, run, tmp_path):
     options, directory = ("--cluster", cluster.directory), get_node_directory(cluster.directory, "rna-1")
     sites = "--protein-site", "protein-1", "--rna-site", "rna-1"
@@ -310,6 +319,7 @@ def test_name_selects_a_run_in_commands_lists_and_exports(cluster, client, run, 
         f"fedmatch {version('fedmatch')} ",
         "rna-1/synthetic pooled at least 10 cells, from at least 3 donors",
         "the seed was 7",
+        "CD20=MS4A1",
         "filtered by rna label=B naive,CD4 naive",
         client.get_status("cd4").version,
     ):
@@ -318,7 +328,9 @@ def test_name_selects_a_run_in_commands_lists_and_exports(cluster, client, run, 
     second_id = client.submit_run("protein-1", "rna-1", name="cd4").run_id
     with pytest.raises(InputError, match=", ".join(sorted((run_id, second_id)))):
         client.remove_run("cd4")
-    client.remove_run(client.wait_for_run(second_id).run_id)
+    client.wait_for_run(second_id)
+    assert second_id in run_command("site", "remove-run", "cd4", "--directory", directory, expected_code=2).stderr
+    client.remove_run(second_id)
     client.remove_run("cd4")
     with pytest.raises(InputError, match="is not a run id or a listed run's name"):
         client.get_status("cd4")

@@ -214,5 +214,6 @@ def test_phone_shows_only_the_unmatched_population_and_readable_charts(open_repo
     open_report(render_report(summarize_run(create_record("succeeded", reports))))
     rows = page.locator("#support tbody tr")
     assert (rows.count(), rows.locator("visible=true").count()) == (64, 1)
+    assert page.locator("#quality + #links").bounding_box()["y"] < 1600
     scales = page.locator("figure img").evaluate_all("images => images.map(image => image.width / image.naturalWidth)")
     assert len(scales) == 3 and min(scales) > 0.8

@@ -80,3 +80,11 @@ def test_refused_run_and_release_are_listed_once_with_their_parties(cluster):
         "--partner", "north"
     )
     assert list_kinds("--since", "2000-01-01") == list_kinds() and not list_kinds("--since", "2999-01-01")
+
+
+def test_refused_filter_is_listed_with_its_reason_and_under_its_partner(cluster):
+    client = fedmatch.Client(cluster.directory)
+    with change_policy(cluster, "rna", released_labels=("*",)):
+        status = client.wait_for_run(client.submit_run("protein", "rna", rna_where="absent=T").run_id)
+    assert status.state == "refused"
+    assert "column 'absent' cannot be used" in show_audit_log(cluster, "--partner", "protein", "--run", status.run_id)

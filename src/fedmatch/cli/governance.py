@@ -113,7 +113,7 @@ def _print_totals(entries: Iterable["AuditEntry"]) -> None:
 @app.command("audit", epilog="Example: fedmatch site audit --directory site --run RUN_ID --entries")
 def show_audit_log(
     directory: NodeDirectory,
-    run_id: Annotated[str | None, typer.Option("--run", help="Show only the run with this id or prefix.")] = None,
+    run_id: Annotated[str | None, typer.Option("--run", help="Show only the run with this id or name.")] = None,
     partner: Annotated[str | None, typer.Option(help="Show only the runs with this site.")] = None,
     since: Annotated[datetime | None, typer.Option(help="Show only what happened from this local time on.")] = None,
     has_entries: Annotated[bool, typer.Option("--entries", help="Show every message, not totals by run.")] = False,
@@ -243,15 +243,17 @@ def list_site_runs(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
 
 @app.command("remove-run", epilog="Example: fedmatch site remove-run RUN_ID --directory site")
 def execute_run_removal(
-    run_ids: Annotated[list[str], typer.Argument(metavar="RUN_ID...", help="Ids from `site runs`.")],
+    run_ids: Annotated[list[str], typer.Argument(metavar="RUN_ID...", help="Ids, prefixes or names from `site runs`.")],
     directory: NodeDirectory,
     may_publish: PublishFlag = False,
 ) -> None:
     """Delete this site's results of runs and the releases it received, for good. The audit log stays."""
     from fedmatch.site.governance.confirmation import check_disks_allow_removals, confirm_removals
     from fedmatch.site.storage.layout import load_layout
+    from fedmatch.site.storage.results import expand_site_run_id
 
     check_disks_allow_removals(layout := load_layout(directory))
+    run_ids = [expand_site_run_id(layout, text) for text in run_ids]
     remove_site_runs(run_ids, directory)
     confirm_removals(layout, run_ids, may_publish=may_publish)
 

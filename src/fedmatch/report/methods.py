@@ -36,7 +36,7 @@ def describe_methods(record: RunRecord, datasets: Mapping[str, DatasetInfo]) -> 
         if spec.algorithm_version == ALGORITHM_VERSION
         else "an earlier release of fedmatch"
     )
-    links = ", ".join(f"{link.protein}-{'+'.join(link.genes)}" for link in spec.links)
+    links = ", ".join(f"{link.protein}={'+'.join(link.genes)}" for link in spec.links)
     sample = f"at most {size:,} meta-cells" if (size := spec.parameters.sample_size) else "all meta-cells"
     unmatched = [
         *(overlap.describe_exclusions(spec) if overlap else ()),

@@ -131,6 +131,13 @@ class AuditSummary(msgspec.Struct):
     message_count: int = 0
     byte_count: int = 0
     names: tuple[str, ...] = ()
+    """The entries' names, the published datasets, or the reasons of refusals."""
+
+
+def _list_summary_names(entry: AuditEntry) -> tuple[str, ...]:
+    if entry.kind == "refusal":
+        return (entry.content["reason"],)
+    return tuple(entry.content) if entry.kind == "catalog" else entry.names
 
 
 def summarize_entries(entries: Iterable[AuditEntry]) -> list[AuditSummary]:
@@ -144,6 +151,6 @@ def summarize_entries(entries: Iterable[AuditEntry]) -> list[AuditSummary]:
         summary.last_time = entry.time
         summary.message_count += 1
         summary.byte_count += entry.byte_count
-        if names := tuple(entry.content) if entry.kind == "catalog" else entry.names:
+        if names := _list_summary_names(entry):
             summary.names = tuple(dict.fromkeys(summary.names + names))
     return [summary for summaries in runs.values() for summary in summaries.values()]

@@ -175,7 +175,8 @@ class Egress:
         rejection = message.rejection if isinstance(message, messages.Opened) else message
         if record is None or rejection is None or not (reason := rejection.reason).endswith(REFUSAL_CAUSES):
             return
-        request, content = record.request, {"reason": reason}
+        request = record.request
+        content = {"reason": reason, "partner": request.get_partner(self._site)}
         if cell_filter := request.spec.get_filter(request.get_side(self._site)):
             content["filter"] = repr(str(cell_filter))
         fields = {"run_id": record.run_id, "researcher": request.researcher}
