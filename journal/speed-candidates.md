@@ -151,3 +151,27 @@ Each of these made a loop 3 to 10 times slower without changing a result:
 - Factors that are read inside the loop from the record that it writes. They must be local variables.
 - A helper that is compiled on its own, where it cannot know the shapes. `compile_expanded` avoids that.
 - Two rows of sums in one loop, in 15 of 16 shapes that were tried.
+
+## A loss that the release check found
+
+The comparisons above had no simulated image and not the second generator. With 20,000 cells, five seeds and the same preparation,
+commits before and after this design give, from protein to RNA:
+
+| Accuracy / macro recall | Before (4fc0e6d6) | 11 candidates (2507c7c2) | Also the narrower messages (6635909b) |
+|---|---|---|---|
+| `imaging` | 0.660 / 0.507 | 0.649 / 0.491 | 0.649 / 0.492 |
+| Second generator, `balanced` | 0.919 / 0.820 | 0.916 / 0.809 | 0.913 / 0.807 |
+
+Later commits change neither. The ten real datasets lose nothing: over 24 seeds, they differ from 4fc0e6d6 by +0.001 / -0.001 (protein / RNA).
+With three seeds, `mibi_dcis` and `cytof_blood` seemed to lose over 0.01, but that is their deviation between seeds.
+
+The 11 best candidates tend to be of one type, so a cell of another type in a mixed meta-cell cannot reach its own.
+`experiments/diverse_candidates.diff` lowers a pair's rank by 0.05 for each candidate of its population:
+
+| Protein to RNA, in thousandths | `imaging` | Second generator | `balanced` | `weak` | Real |
+|---|---|---|---|---|---|
+| 20,000 cells, accuracy / macro recall | +7 / +8 | +3 / +8 | 0 / +1 | -2 / -1 | 0 / 0 |
+| 600,000 cells | +1 / +3 | | -1 / -2 | -1 / -1 | |
+
+Each entry has three runs, and the real ones 20. It was not adopted: it adds a tuned constant and a loop to the critical path, and gains
+nothing on real data or at full size.
