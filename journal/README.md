@@ -178,6 +178,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 - [Version 3 on 50 to 500 machines](scale-machines.md)
 - [The burst on 60 one-core machines](burst-on-machines.md)
 - [400 sites and 100 servers, before their one test on 1,000 machines](many-links.md)
+- [0.5.0 on 500 machines](scale-500-machines.md)
 - [1,000 machines](thousand-machines.md)
 
 ## Tests

@@ -1,6 +1,7 @@
 # Version 3 on 50 to 500 machines
 
-The [benchmarks](../docs/benchmarks.md#separate-machines) have the conditions. **1,000 machines were not run:** at most 500
+Each machine had one core and 4 GiB. Sites were behind 40 ms and 100 Mbit/s, and had 600,000 cells under sustained load. The 500 machines were
+200 sites, 66 servers, 218 shards and 16 for clients. **1,000 machines were not run:** at most 500
 were available, so the largest deployment had 200 sites instead of 400.
 
 | Target | Result |
