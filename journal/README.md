@@ -179,7 +179,6 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 - [The burst on 60 one-core machines](burst-on-machines.md)
 - [400 sites and 100 servers, before their one test on 1,000 machines](many-links.md)
 - [0.5.0 on 500 machines](scale-500-machines.md)
-- [1,000 machines](thousand-machines.md)
 
 ## Tests
 
