@@ -60,3 +60,13 @@ Against the commit before these changes, three `balanced` cohorts of 2 million c
 +0.002 and +0.005 from RNA. The last two include the noise's equal weights.
 In the two cohorts each of `balanced` and of 200 donors for which it was recorded, the mean recall over the types was up to 0.03 lower with the sample than with
 every cell. Whether that is noise is open.
+
+## Rare types with the sample
+
+That question was measured with five cohorts of 2 million cells, three runs each (`experiments/sampled_accuracy.py --cells 2000000 --seeds 5 --runs 3`).
+The entries are the sample minus every cell with the landmarks of 0.4.0, as mean and standard error over the cohorts. `rare` has six types of 0.01 to 0.1%.
+
+| Cohort and side | Accuracy | Mean recall over the types | Recall of types under 0.1% | The same, cells outside the sample |
+|---|---|---|---|---|
+| `rare`, protein | +0.004 ± 0.005 | +0.011 ± 0.005 | +0.046 ± 0.020 (0.35 against 0.30) | +0.050 ± 0.020 |
+| `rare`, RNA | -0.003 ± 0.001 | +0.004 ± 0.003 | +0.028 ± 0.014 (0.34 against 0.32) | +0.023 ± 0.010 |
