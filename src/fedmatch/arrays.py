@@ -46,6 +46,11 @@ def describe_arrays(arrays: Arrays) -> dict[str, str]:
     return {name: f"{_get_type_name(array.dtype)}{list(array.shape)}" for name, array in arrays.items()}
 
 
+def read_bits(bits: Array, indices: Array) -> Array:
+    """Return `mask[indices]` from the little-endian `np.packbits(mask)`, which is likelier to fit into the cache."""
+    return np.asarray(bits.take(indices >> 3) >> (indices & 7).astype(np.uint8) & 1).view(bool)
+
+
 def list_ranges(count: int, length: int) -> list[slice]:
     """Return the consecutive slices of `length` that cover `count` elements; the last one may be shorter."""
     return [slice(start, min(start + length, count)) for start in range(0, count, length)]

@@ -67,6 +67,7 @@ def test_damage_is_reported_and_never_returned(file, reports, damage, is_used_be
     np.testing.assert_array_equal(file[:], VALUES)
     assert reports
     assert [file.is_copy_intact(path) for path in file.paths] == [False, True]
+    assert [file.is_copy_on_disk(path) for path in file.paths] == [False, True]
     DAMAGES[damage](file.paths[1])
     with pytest.raises(DamagedDatasetError, match=r"first\.npy.*second\.npy"):
         file[:]

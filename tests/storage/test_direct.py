@@ -41,12 +41,11 @@ def test_files_and_their_copy_have_the_written_bytes(tmp_path, size):
 
 
 @pytest.mark.parametrize("size", SIZES)
-def test_reader_returns_full_reads_and_its_position(tmp_path, size):
+def test_all_blocks_but_the_last_are_full(tmp_path, size):
     (path := tmp_path / "file").write_bytes(content := np.random.default_rng(0).bytes(size))
-    with direct.open_direct_reader(path) as file:
-        assert (file.read(7), file.tell()) == (content[:7], min(size, 7))
-        chunks = list(iter(lambda: file.read(10_000), b""))
-    assert chunks == [content[start : start + 10_000] for start in range(7, size, 10_000)]
+    with path.open("rb") as file:
+        blocks = list(map(bytes, direct.read_direct_blocks(file.fileno())))
+    assert blocks == [content[start : start + BUFFER_BYTES] for start in range(0, size + 1, BUFFER_BYTES)]
 
 
 def test_writer_continues_at_any_position(tmp_path):

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fedmatch.arrays import Array, list_ranges
+from fedmatch.arrays import Array, list_ranges, read_bits
 from fedmatch.datasets.prepared import (
     INPUT_ORDER_ARRAYS,
     STORED_ORDER_ARRAYS,
@@ -47,8 +47,7 @@ def find_erased_cells(dataset: PreparedDataset, rows: Array) -> Array:
     bits, order = np.packbits(_mask_rows(dataset, rows), bitorder="little"), open_array(dataset, "cell_order")
     is_erased = np.empty(dataset.cell_count, bool)
     for cells in list_ranges(len(is_erased), _BLOCK_ROW_COUNT * 8):
-        block = order[cells]
-        is_erased[cells] = bits.take(block >> 3) >> (block & 7).astype(np.uint8) & 1  # The bits fit into the cache.
+        is_erased[cells] = read_bits(bits, order[cells])
     return is_erased
 
 

@@ -5,8 +5,10 @@ memory and is verified there, and no file stays open. See journal/dataset-integr
 """
 
 import errno
+import io
 import weakref
 from collections.abc import Callable, Sequence
+from itertools import chain
 from math import prod
 from pathlib import Path
 from tokenize import TokenError
@@ -18,7 +20,7 @@ from xxhash import xxh3_64_intdigest
 from fedmatch.arrays import Array
 from fedmatch.datasets.prepared import PreparedDataset, load_dataset, start_checksum
 from fedmatch.errors import UnavailableError
-from fedmatch.storage.direct import open_direct_reader
+from fedmatch.storage.direct import read_direct_blocks
 
 _CHUNK_BYTES = 64 << 10
 """xxhash releases the GIL for any larger input, and regaining it costs far more than the 2 µs of a checksum."""
@@ -50,22 +52,37 @@ class _Index(NamedTuple):
         return prod(self.shape[1:]) * self.data_type.itemsize
 
 
-def _build_index(file: BinaryIO, checksum: str) -> _Index:
-    """Read a whole .npy file; raise `ValueError` unless it has the `checksum`."""
+def _read_header(file: BinaryIO) -> _Index:
     if np.lib.format.read_magic(file) != (1, 0):
         raise ValueError("its header has an unknown version")
     try:
         shape, is_fortran_order, data_type = np.lib.format.read_array_header_1_0(file)
     except (TokenError, SyntaxError, TypeError) as error:
         raise ValueError("its header is malformed") from error
-    index = _Index(data_type, shape, file.tell(), [])
-    actual = start_checksum(data_type, shape, len(checksum))
+    if is_fortran_order:
+        raise ValueError("it fails its checksum")
+    return _Index(data_type, shape, file.tell(), [])
+
+
+def _build_index(file: BinaryIO, checksum: str) -> _Index:
+    """Read a whole .npy file; raise `ValueError` unless it has the `checksum`."""
+    index = _read_header(file)
+    actual = start_checksum(index.data_type, index.shape, len(checksum))
     while chunk := file.read(_CHUNK_BYTES):
         actual.update(chunk)
         index.chunk_checksums.append(xxh3_64_intdigest(chunk))
-    if is_fortran_order or actual.hexdigest() != checksum:
+    if actual.hexdigest() != checksum:
         raise ValueError("it fails its checksum")
     return index
+
+
+def _read_checksum_from_disk(file: BinaryIO, length: int) -> str:
+    first_block = next(blocks := read_direct_blocks(file.fileno()))
+    index = _read_header(io.BytesIO(first_block))
+    checksum = start_checksum(index.data_type, index.shape, length)
+    for block in chain([first_block[index.data_offset :]], blocks):
+        checksum.update(block)
+    return checksum.hexdigest()
 
 
 def _read_range(file: BinaryIO, index: _Index, start: int, stop: int) -> Array:
@@ -98,13 +115,11 @@ class ArrayFile:
         self._index: _Index | None = None
         self._get_loaded_array: Callable[[], Array | None] = lambda: None
 
-    def _read_any_copy(
-        self, read: Callable[[BinaryIO], _Result], paths: Sequence[Path], is_direct: bool = False
-    ) -> _Result:
+    def _read_any_copy(self, read: Callable[[BinaryIO], _Result], paths: Sequence[Path]) -> _Result:
         causes = []
         for path in paths:
             try:
-                with open_direct_reader(path) if is_direct else path.open("rb") as file:
+                with path.open("rb") as file:
                     return read(file)
             except (OSError, ValueError) as error:
                 raise_resource_error(error)
@@ -118,13 +133,21 @@ class ArrayFile:
             self._index = self._read_any_copy(lambda file: _build_index(file, self._checksum), self.paths)
         return self._index
 
-    def is_copy_intact(self, path: Path, is_direct: bool = False) -> bool:
-        """Read the whole file `path`, and return whether it holds this array. `is_direct` bypasses the page cache."""
+    def is_copy_intact(self, path: Path) -> bool:
+        """Read the whole file `path`, and return whether it holds this array."""
         try:
-            self._index = self._read_any_copy(lambda file: _build_index(file, self._checksum), [path], is_direct)
+            self._index = self._read_any_copy(lambda file: _build_index(file, self._checksum), [path])
         except DamagedDatasetError:
             return False
         return True
+
+    def is_copy_on_disk(self, path: Path) -> bool:
+        """Like `is_copy_intact`, but bypass the page cache."""
+        try:
+            actual = self._read_any_copy(lambda file: _read_checksum_from_disk(file, len(self._checksum)), [path])
+        except DamagedDatasetError:
+            return False
+        return actual == self._checksum
 
     @property
     def shape(self) -> tuple[int, ...]:

@@ -75,10 +75,10 @@ def add_scores(values: Array, row_count: int, width: int, loadings: Array, sums:
 def _embed_cells(
     cells: Array, offsets: Array, loadings: Array, shifts: Array, values: Array, directions: Array, norms: Array
 ) -> None:
-    """Normalise `cells @ loadings + shifts[metacell]`; all but `shifts` are flat.
+    """Write `cells @ loadings + shifts[metacell]`, rounded as its direction times its norm.
 
-    `values` is scratch memory in which `add_scores` reads the cells of one meta-cell. Each step is a separate loop over
-    cells, so that the CPU overlaps them.
+    All arrays but `shifts` are flat. `values` is scratch memory in which `add_scores` reads the cells of one meta-cell.
+    Each step is a separate loop over cells, so that the CPU overlaps them.
     """
     width = len(cells) // max(len(norms), 1)
     for row in range(len(shifts)):
@@ -91,6 +91,10 @@ def _embed_cells(
                 sums[cell * DIMENSION_COUNT + column] = shifts[row, column]
         add_scores(values, stop - first, width, loadings, sums)
         normalize_scores(sums, norms[first:stop])
+        for cell in range(stop - first):
+            norm, coordinates = norms[first + cell], sums[cell * DIMENSION_COUNT :]
+            for column in range(DIMENSION_COUNT):
+                coordinates[column] *= norm
 
 
 def split_metacells(first_cells: Array) -> list[slice]:
@@ -133,5 +137,4 @@ class CellEmbedder:
             shifts = self._shifts[first:stop]
             _embed_cells(components.ravel(), offsets, self._loadings, shifts, values, directions.ravel(), norms)
             release_pages(components)
-            directions *= norms[:, None]
         return coordinates

@@ -1,5 +1,6 @@
 """Sorts values by row through a temporary file, in two passes and with one block of rows in memory."""
 
+import os
 import threading
 from collections.abc import Sequence
 from typing import IO
@@ -61,8 +62,7 @@ class RowSorter:
                 start, stop = bounds[index : index + 2]
                 for array_index, array in enumerate(arrays if stop > start else ()):
                     added_bytes = self._row_counts[index] * self._data_types[array_index].itemsize
-                    self._file.seek(self._get_offset(block, array_index) + added_bytes)
-                    self._file.write(array[start:stop].view(np.uint8).data)
+                    self._write_rows(array[start:stop], self._get_offset(block, array_index) + added_bytes)
                 self._row_counts[index] += stop - start
 
     def pop_block(self, block: slice) -> list[Array]:
@@ -76,6 +76,12 @@ class RowSorter:
                 _scatter_rows(self._read_rows(part[: span.stop - span.start]), rows[span], target)
         self._file.truncate(offset)
         return arrays
+
+    def _write_rows(self, source: Array, offset: int) -> None:
+        remaining = source.view(np.uint8).ravel().data
+        while remaining:
+            count = os.pwrite(self._file.fileno(), remaining, offset)
+            remaining, offset = remaining[count:], offset + count
 
     def _read_rows(self, target: Array) -> Array:
         self._file.readinto(target.view(np.uint8).data)  # type: ignore[attr-defined]

@@ -12,7 +12,7 @@ import anndata
 import numpy as np
 import pandas as pd
 
-from fedmatch.arrays import Array, list_ranges
+from fedmatch.arrays import Array, list_ranges, read_bits
 from fedmatch.numerics.embedding import DIMENSION_COUNT
 from fedmatch.releases.interfaces import Imputer
 from fedmatch.results.cells import Cells, ResultCells
@@ -135,11 +135,12 @@ def load_fields(
     if rows is not None:
         positions = np.full(fields.cells.row_count, -1, np.int32)
         positions[rows] = np.arange(row_count, dtype=np.int32)
+        bits = np.packbits(positions >= 0, bitorder="little")
 
     def load_chunk(cells: Cells) -> None:
+        if rows is not None and not (is_selected := read_bits(bits, cells.rows)).all():
+            cells = cells.select_cells(is_selected)
         targets = cells.rows if rows is None else positions[cells.rows]
-        if (targets < 0).any():
-            cells, targets = cells.select_cells(targets >= 0), targets[targets >= 0]
         values: dict[int, Array] = {}
         for name, column in columns.items():
             if numbers[name] not in values:

@@ -5,12 +5,10 @@ Filling the page cache takes several times the CPU time, and evicts the data of 
 
 import errno
 import fcntl
-import io
 import mmap
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from pathlib import Path
 from typing import Any
 
 _BUFFER_BYTES, _ALIGNMENT = 4 << 20, 4096
@@ -77,26 +75,12 @@ class DirectWriter:
             _write_all(descriptor, self._buffer[direct_stop:stop])
 
 
-class _DirectReader(io.FileIO):
-    def __init__(self, path: Path) -> None:
-        super().__init__(path)
-        self._buffer = memoryview(mmap.mmap(-1, _BUFFER_BYTES))
-        self._unread = self._buffer[:0]
-        _set_direct(self.fileno(), True)
-
-    def readinto(self, target: Any, /) -> int:
-        self._unread = self._unread or self._buffer[: _transfer_bytes(os.readv, self.fileno(), self._buffer)]
-        count = min(len(target), len(self._unread))
-        target[:count], self._unread = self._unread[:count], self._unread[count:]
-        return count
-
-    def tell(self) -> int:
-        return super().tell() - len(self._unread)
-
-    def seekable(self) -> bool:
-        return False
-
-
-def open_direct_reader(path: Path) -> io.BufferedReader:
-    """Open `path` for reads of a given size. They return what the disk holds, and not a cached copy."""
-    return io.BufferedReader(_DirectReader(path))
+def read_direct_blocks(descriptor: int) -> Iterator[memoryview]:
+    """Yield what the disk holds of a newly opened file, and not a cached copy. Each block overwrites the previous."""
+    buffer, byte_count = memoryview(mmap.mmap(-1, _BUFFER_BYTES)), _BUFFER_BYTES
+    _set_direct(descriptor, True)
+    while byte_count == _BUFFER_BYTES:
+        byte_count = 0
+        while byte_count < _BUFFER_BYTES and (count := _transfer_bytes(os.readv, descriptor, buffer[byte_count:])):
+            byte_count += count
+        yield buffer[:byte_count]

@@ -1,18 +1,20 @@
 """An output replaces only a file that fedmatch has written and that nobody has changed since."""
 
-import hashlib
 from collections.abc import Callable
 from pathlib import Path
 
 from xxhash import xxh3_128
 
 from fedmatch.errors import InputError
-from fedmatch.storage.direct import open_direct_reader
+from fedmatch.storage.direct import read_direct_blocks
 
 
 def compute_output_digest(path: Path) -> str:
-    with open_direct_reader(path) as file:
-        return hashlib.file_digest(file, xxh3_128).hexdigest()
+    checksum = xxh3_128()
+    with path.open("rb") as file:
+        for block in read_direct_blocks(file.fileno()):
+            checksum.update(block)
+    return checksum.hexdigest()
 
 
 def check_replaceable(path: Path, is_own_digest: Callable[[str], bool]) -> None:

@@ -191,7 +191,7 @@ def count_intact_copies(directories: Sequence[Path]) -> int:
         files = open_copies(directories).files.values()
     except DamagedDatasetError:
         return 0
-    return min(sum(file.is_copy_intact(path, is_direct=True) for path in file.paths) for file in files)
+    return min(sum(map(file.is_copy_on_disk, file.paths)) for file in files)
 
 
 def _install_redacted_copies(
