@@ -16,6 +16,7 @@ from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.donors.tokens import GENERATION_SCOPE, PERSON_SCOPE, read_withdrawal_keys
+from fedmatch.site.export import load_result
 from fedmatch.site.governance import staleness
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.withdrawal import repeat_withdrawals
@@ -25,6 +26,7 @@ from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.storage.continuity import invalidate_ctime_marker
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.membership import MembershipStore
+from tests.site.donors.runs import store_run
 from tests.site.governance.cohorts import (
     ALL_COUNTS,
     REMAINING_COUNTS,
@@ -101,6 +103,19 @@ def test_notice_of_a_run_alone_erases_the_cells_of_its_dataset(site, cohort):
     site.withdraw_donor("blood", "P1")
     apply_keys(site, [key for key in restore_site(site, backup) if key.dataset_digest == digest])
     assert site.count_cells("blood") == REMAINING_COUNTS
+
+
+def test_dataset_whose_donors_were_assigned_after_the_backup_exports_nothing_until_they_are_again(site, cohort):
+    run_id = store_run(site.layout, "blood", site.prepare_cells("blood", cohort, donor_column=None).info.digest)
+    backup = copy_site(site)
+    site.withdraw_donor("blood", "P1", donor_column="donor")
+    remaining_names = list(load_result(site.layout.directory, run_id).obs_names)
+    apply_keys(site, restore_site(site, backup))
+    with pytest.raises(UnavailableError, match="repeat `fedmatch site donors assign`"):
+        load_result(site.layout.directory, run_id)
+    site.run_command("donors", "assign", "blood", "--donor-column", "donor")
+    assert list(load_result(site.layout.directory, run_id).obs_names) == remaining_names
+    assert len(remaining_names) == sum(REMAINING_COUNTS)
 
 
 def test_keys_reveal_no_id_and_differ_between_sites(site, cohort, tmp_path):

@@ -116,6 +116,11 @@ class Registry:
     def reported_keys(self) -> frozenset[WithdrawalKey]:
         return frozenset(key for withdrawal in self.withdrawals for key in withdrawal.reported_keys)
 
+    @cached_property
+    def unattributed_digests(self) -> frozenset[str]:
+        """The digests that a reported key names, but whose donors are unknown, so that it has erased no cell."""
+        return frozenset(key.dataset_digest for key in self.reported_keys) - {digest for _, digest in self.attributions}
+
     def has_withdrawn_person(self, ids: Iterable[DonorId]) -> bool:
         return not self.withdrawn_persons.isdisjoint(self.find_persons(ids))
 

@@ -1,4 +1,6 @@
-"""Keeps an old dataset out of use while it may hold a withdrawn person whom the registry cannot find in it.
+"""Keeps a dataset out of use while it may hold a withdrawn person whom the registry cannot find in it.
+
+A restored site can have a withdrawal from a dataset whose donors were assigned after its backup.
 
 Earlier releases searched all datasets at each withdrawal. Where the migration has evidence that such a search would
 have found cells, but no proof of who they are, it stores a `Suspicion`. That has no effect until the person withdraws.
@@ -13,7 +15,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from fedmatch.site.donors.records import DonorId
+from fedmatch.site.donors.records import DonorId, PersonWithdrawal
 from fedmatch.site.donors.registry import Registry, read_registry
 from fedmatch.site.migration.tombstones import DeferredSearch, UndecidedSearch, list_request_paths
 from fedmatch.site.state import kinds
@@ -119,6 +121,11 @@ def describe_block(layout: SiteLayout, digest: str) -> str | None:
     """Return why the dataset `digest` must not be used, with the remedy. The text must not leave the site."""
     if list_request_paths(layout) or any(search.digest == digest for search in list_due_searches(layout).values()):
         return "a withdrawal of an earlier release is incomplete; repeat `fedmatch site withdraw`, or start the site"
+    if read_tombstones(layout, PersonWithdrawal) and digest in read_registry(layout).unattributed_digests:
+        return (
+            "a donor was withdrawn from the dataset after the site's backup, which lacks the dataset's donors; repeat "
+            "`fedmatch site donors assign` for it, which erases the donor's cells"
+        )
     for block in (block for block in _list_blocks(layout) if block.digest == digest):
         person = block.suspicion.person
         reason = f"its donor {block.value!r} may be" if block.value else "its donors are unknown, and may include"
