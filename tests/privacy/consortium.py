@@ -147,11 +147,9 @@ class Consortium:
         wait_until(lambda: self.find_dataset(name))
 
     def withdraw_donor(self, name, donor):
-        """Withdraw `donor` from the sender's dataset `name`, and wait until the site publishes its successor."""
-        digest = self.find_dataset(name).digest
-        output = run_command(
-            "site", "withdraw", "--directory", self.directory / SENDER, "--dataset", name, "--donor", donor
-        )
+        """Withdraw `donor` from the dataset `name`, and wait until its site publishes its successor."""
+        digest, directory = self.find_dataset(name).digest, self.directory / self._dataset_sites[name]
+        output = run_command("site", "withdraw", "--directory", directory, "--dataset", name, "--donor", donor)
         assert "no successor" not in output, output
         wait_until(lambda: (dataset := self.find_dataset(name)) and dataset.digest != digest)
 
@@ -220,8 +218,8 @@ class Consortium:
         accept = [request for request, _ in self._list_round_calls(run_id, site) if request["type"] == "Accept"][-1]
         return decode_arrays(accept["assignment"])
 
-    def _read_newest_release(self, run):
-        paths = (self.directory / PARTNER / "data" / "releases" / run.run_id).iterdir()
+    def _read_newest_release(self, run, receiver=PARTNER):
+        paths = (self.directory / receiver / "data" / "releases" / run.run_id).iterdir()
         releases = [msgspec.msgpack.decode(path.read_bytes()[_STORED_HEADER_SIZE:]) for path in paths]
         return max(releases, key=lambda release: release["received_at"])["content"]
 

@@ -29,7 +29,7 @@ from fedmatch.protocol.versions import compute_digest
 from fedmatch.releases.levels import compute_level_factors
 from fedmatch.site.atlas_export import load_atlas
 from fedmatch.site.daemon.registry import DatasetRegistry
-from fedmatch.site.governance.atlas_releases import AtlasDataset, PlainPopulations, PlainSummary
+from fedmatch.site.governance.atlas_releases import PLAIN_TABLES, AtlasDataset, PlainSummary
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.storage.atlases import create_alignment_store
@@ -61,6 +61,8 @@ from tests.privacy.planted_donors import (
 )
 from tests.system.commands import wait_until
 
+ATLAS_KEYS = "atlas_embedding", *(f"atlas_{table}" for table in PLAIN_TABLES)
+
 
 class Version(NamedTuple):
     """What has left the sender for one version of an atlas, and the truth that scores the estimates."""
@@ -72,6 +74,8 @@ class Version(NamedTuple):
     """The shared meta-cells by population, with the pool means of `LINKED_GENES` and then the scores in the run."""
     rows: anndata.AnnData
     """The researcher's map."""
+    metacell_rows: anndata.AnnData
+    """The same with a row for each meta-cell."""
     summary: dict
     """The server's and the shard's arrays."""
     alignment: dict
@@ -96,6 +100,7 @@ class Version(NamedTuple):
         return {
             "means": self.get_means(),
             "positions": self.decode_rows(positions, positions),
+            "metacell_positions": self.decode_rows(self.metacell_rows.obsm["X_atlas"], positions),
             "scores": self.decode_rows(scores, scores),
             "centroids": self.decode_rows(centroids[centroids.any(axis=1)], positions),
         }
@@ -118,9 +123,9 @@ def sign_request(consortium, request):
     return Signed(body := msgspec.msgpack.encode(request), *sign_message(consortium.directory / "analyst", body))
 
 
-def receive_populations(consortium, key, dataset, genes=()):
+def receive_populations(consortium, key, dataset, genes=(), table="populations"):
     """Ask the sender directly, so that no check of the client precedes those of the site."""
-    request = sign_request(consortium, PopulationRequest(key, dataset, tuple(genes)))
+    request = sign_request(consortium, PopulationRequest(key, dataset, tuple(genes), table))
     return request_populations(consortium.directory / "analyst", connect_servers(consortium), SENDER, request)
 
 
@@ -152,6 +157,7 @@ def observe_version(consortium, name, cells):
         [np.concatenate([members[i] for i in np.flatnonzero(populations == index)]) for index in range(len(rows))],
         pd.DataFrame(np.hstack([means, centered @ result.arrays["embedding_loadings"]]), populations[shared]),
         rows,
+        consortium.client.load_atlas_map(name, skip=PARTNER, metacells=True),
         decode_arrays(list_summaries(consortium, key)[-1]),
         decode_arrays(alignment.datasets["panel"]),
         set(load_atlas(consortium.directory / PARTNER, name).obs["atlas_label"].dropna()),
@@ -181,8 +187,8 @@ def observe_versions(consortium, name, seed):
 
 @pytest.fixture(scope="module", autouse=True)
 def allow_atlases(consortium):
-    """The sender keeps the default of both keys, except for the datasets that are listed here."""
-    keys = {"atlas_embedding": True, "atlas_populations": True}
+    """The sender keeps the default of each key, except for the datasets that are listed here."""
+    keys = dict.fromkeys(ATLAS_KEYS, True)
     tables = {"atlas-floors": keys, "atlas-no-floor": keys | {"min_metacell_donors": 1}}
     tables |= {f"{name}-first": table for name, table in tables.items()}
     with consortium.restrict_policy(site=PARTNER, **keys), consortium.restrict_policy(dataset=tables):
@@ -208,7 +214,7 @@ def case(request):
     return SimpleNamespace(versions=versions, expectation=lambda: pytest.raises(DisclosureError))
 
 
-@pytest.mark.parametrize("view", ["means", "positions", "scores", "centroids"])
+@pytest.mark.parametrize("view", ["means", "positions", "metacell_positions", "scores", "centroids"])
 def test_no_row_or_axis_is_the_profile_of_a_clone_or_a_donor(case, view):
     correlations = []
     for version in case.versions:
@@ -243,6 +249,25 @@ def test_difference_of_two_versions_is_not_the_profile_of_the_changed_donor(case
     for name, figure in figures.items():
         with case.expectation():
             check_figures(**{name: (figure, MAX_CORRELATION)})
+
+
+@pytest.mark.parametrize("change_index", [0, 1], ids=["addition", "withdrawal"])
+def test_shift_of_the_positions_is_not_the_profile_of_the_changed_donor(protected_versions, change_index):
+    """Both versions are decoded with the later one's map, whose means would otherwise be the only difference."""
+    before, after = protected_versions[change_index : change_index + 2]
+    smaller, larger = sorted((before, after), key=lambda version: len(version.cells))
+    deviation = compute_deviation(larger.cells, ~larger.cells.obs_names.isin(smaller.cells.obs_names))
+    positions, old_positions = after.rows.obsm["X_atlas"], before.rows.obsm["X_atlas"]
+    nearest_positions = old_positions[(positions @ old_positions.T).argmax(axis=1)]
+    shifts = after.decode_rows(positions, positions) - after.decode_rows(nearest_positions, positions)
+    check_figures(
+        best_shift=(score_rows(shifts, [deviation]), MAX_CORRELATION),
+        mean_shift=(abs(correlate(shifts.mean(axis=0), deviation)), MAX_CORRELATION),
+    )
+
+
+def test_changed_dataset_sends_no_positions_of_its_predecessor(protected_versions):
+    assert not any(version.summary["reference"].any() for version in protected_versions)
 
 
 def test_withdrawal_does_not_reveal_the_clone(case):
@@ -304,15 +329,16 @@ def test_means_and_scores_are_averages_of_the_shared_metacells_and_no_second_val
         np.testing.assert_allclose(np.hstack([means / factors, version.summary["scores"][0]]), expected, atol=1e-3)
 
 
-def test_both_releases_are_audited_and_the_server_cannot_read_the_populations(consortium, protected_versions):
+@pytest.mark.parametrize("table", PLAIN_TABLES)
+def test_both_releases_are_audited_and_the_server_cannot_read_the_table(consortium, protected_versions, table):
     key, offset = get_newest_key(consortium, "atlas-floors"), len(consortium.read_server_traffic())
     content, (summary, *_) = (
-        receive_populations(consortium, key, "atlas-floors", GENES),
+        receive_populations(consortium, key, "atlas-floors", () if table == "profiles" else GENES, table),
         list_summaries(consortium, key),
     )
     for kind, recipient, release in (
         ("alignment", "shards", ReleaseContent(summary)),
-        ("populations", "analyst", content),
+        (table, "analyst", content),
     ):
         entries = {entry.digest: entry for entry in list_entries(consortium, kind, "atlas-floors")}
         entry = entries[compute_digest(msgspec.msgpack.encode(release))]
@@ -326,7 +352,7 @@ def test_both_releases_are_audited_and_the_server_cannot_read_the_populations(co
     )
 
 
-@pytest.mark.parametrize("kind", ["alignment", "populations"])
+@pytest.mark.parametrize("kind", ["alignment", *PLAIN_TABLES])
 def test_no_release_leaves_without_its_audit_entry(consortium, protected_versions, kind):
     key, layout = get_newest_key(consortium, "atlas-floors"), load_layout(consortium.directory / SENDER)
     (run,) = connect_servers(consortium).read_record(key).runs
@@ -334,11 +360,10 @@ def test_no_release_leaves_without_its_audit_entry(consortium, protected_version
     if kind == "alignment":
         release = PlainSummary(dataset, ReleaseContent(list_summaries(consortium, key)[0]), None)
     else:
-        request = PopulationRequest(key, dataset.name, ())
+        request = PopulationRequest(key, dataset.name, (), kind)
         signed_key = sign_recipient_key(consortium.directory / "analyst", X25519PrivateKey.generate(), request.digest)
-        release = PlainPopulations(
-            dataset, receive_populations(consortium, key, dataset.name), request, signed_key, False
-        )
+        content = receive_populations(consortium, key, dataset.name, table=kind)
+        release = PLAIN_TABLES[kind](dataset, content, request, signed_key, False)
     audit_log = mock.Mock()
     egress = Egress(layout.directory, SENDER, DatasetRegistry(layout, SENDER, 1), audit_log)
     egress.authorize_message(release, "hub")
@@ -375,19 +400,23 @@ def test_releases_are_refused_by_default_and_end_with_a_withdrawal(consortium):
             receive_populations(consortium, first_key, name)
     assert list_summaries(consortium, first_key) and not list_entries(consortium, "populations", name)
     with consortium.restrict_policy(atlas_populations=True):
-        receive_populations(consortium, first_key, name)
+        with pytest.raises(PolicyError, match="lacks atlas_profiles = true"):
+            receive_populations(consortium, first_key, name, table="profiles")
+        receive_populations(consortium, first_key, name, table="metacells")  # The site sends populations instead.
 
     # The alignment of a second atlas is pending at the withdrawal, and the policy allows it only afterwards.
     submit_atlas(consortium, "atlas-pending", name)
     wait_for_status(client, "atlas-pending", lambda status: "lacks atlas_embedding = true" in (status.reason or ""))
     consortium.withdraw_donor(name, donor := cells.obs["donor"].iloc[0])
-    with consortium.restrict_policy(atlas_embedding=True, atlas_populations=True):
+    with consortium.restrict_policy(**dict.fromkeys(ATLAS_KEYS, True)):
         wait_for_status(client, "atlas-pending", lambda status: "has been withdrawn" in (status.reason or ""))
-        with pytest.raises(InputError, match="a donor has been withdrawn"):
-            receive_populations(consortium, first_key, name)
+        for table in PLAIN_TABLES:
+            with pytest.raises(InputError, match="a donor has been withdrawn"):
+                receive_populations(consortium, first_key, name, table=table)
     client.cancel_atlas("atlas-pending")
     assert not list_summaries(consortium, get_newest_key(consortium, "atlas-pending"))
-    assert len(list_entries(consortium, "populations", name)) == 1
+    entry_counts = {table: len(list_entries(consortium, table, name)) for table in PLAIN_TABLES}
+    assert entry_counts == dict.fromkeys(PLAIN_TABLES, 0) | {"populations": 1}
     assert load_atlas(consortium.directory / SENDER, name).obs_names.equals(
         cells.obs_names[cells.obs["donor"] != donor]
     )

@@ -1,10 +1,14 @@
 """Local meta-cells hold the cells that the floors keep at the site, so no message may depend on their values."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 from fedmatch.arrays import encode_arrays
+from fedmatch.datasets.floors import Floors
 from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.preparation import fitting, model, scan
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.method.in_process import run_rounds
 from fedmatch.method.schema import FINAL_ROUND_INDEX
@@ -61,3 +65,31 @@ def record_messages(datasets, has_filter):
 def test_no_message_depends_on_a_local_metacell(datasets, has_filter):
     replaced = {side: replace_local_values(dataset) for side, dataset in datasets.items()}
     assert record_messages(replaced, has_filter) == record_messages(datasets, has_filter)
+
+
+@pytest.mark.parametrize(("floors", "limit"), [(Floors(10, 3), 5), (Floors(10, 2), 6), (Floors(20, 3), 10)])
+def test_one_local_model_cell_over_the_limit_requires_a_second_fit(floors, limit):
+    sample = SimpleNamespace(hashes=np.arange(100), model_hashes=np.arange(50))
+    for local_count in (limit, limit + 1):
+        shared = SimpleNamespace(order=np.arange(local_count, 80))  # The last 20 cells are local, but no model cells.
+        assert fitting._has_local_population(sample, shared, floors) == (local_count > limit)
+
+
+def test_at_most_five_local_cells_set_the_stored_scales_and_axes(tmp_path, monkeypatch):
+    """It identifies the cells that the last fit reads. Small models skip the second fit, and larger ones do not."""
+    cells, fitted_hashes, local_counts = create_rna_cells(5, cells_per_donor=1000), [], []
+    cells.X[np.flatnonzero(get_donors(cells) == 0)[:60], :20] += 200
+    cells.write_h5ad(path := tmp_path / "cells.h5ad")
+    options, fit_projection = PrepareOptions("rna", min_metacell_donors=3, donor_column="donor"), model.fit_projection
+
+    def record_fit(blocks, *arguments):
+        fitted_hashes.append(np.concatenate(list(map(scan.hash_rows, blocks))))
+        return fit_projection(blocks, *arguments)
+
+    monkeypatch.setattr(model, "fit_projection", record_fit)
+    for model_cell_count in (200, 300, 400, 600, 2000, len(cells)):
+        monkeypatch.setattr(scan, "_MAX_MODEL_CELLS", model_cell_count)
+        dataset = prepare_dataset(path, tmp_path / str(model_cell_count), options, thread_count=1)
+        assert np.isin(fitted_hashes[-1], dataset.cell_hashes).all()
+        local_counts.append(np.isin(fitted_hashes[-1], dataset.cell_hashes[dataset.shared_cell_count :]).sum())
+    assert 0 < max(local_counts) <= 5 and local_counts[-1] == 0

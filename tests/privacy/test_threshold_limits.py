@@ -13,6 +13,7 @@ from fedmatch.datasets.preparation.workers import Workers
 from tests.datasets.preparation.fixtures import get_members
 from tests.privacy.cohorts import COMMON_GENES, TYPE_COUNT, create_rna_cells, get_donors, get_expression, set_counts
 from tests.privacy.figures import check_figures, correlate, expect_disclosure
+from tests.privacy.planted_donors import ADDED_DONOR, compute_deviation, create_cohort, score_rows
 
 GENES = COMMON_GENES[:98]
 MAX_CORRELATION = 0.6
@@ -71,6 +72,17 @@ def test_noise_cannot_be_averaged_over_renamed_donors(tmp_path):
         differences.append(np.subtract(*means))
     deviation = expression[is_donor].mean(axis=0) - expression[~is_donor].mean(axis=0)
     check_figures(profile_correlation=(correlate(np.mean(differences, axis=0), deviation), MAX_CORRELATION))
+
+
+@expect_disclosure("a gene that one donor dominates reads as absent in that donor's meta-cells")
+@pytest.mark.parametrize("estimate", ["axis", "zero_counts"])
+def test_suppressed_means_do_not_describe_a_donor_with_half_of_many_metacells(tmp_path, estimate):
+    """Of 64 cohorts, this one has the most suppressed means. See journal/bugs/dominated-pools.md."""
+    cells = create_cohort(163)
+    deviation = compute_deviation(cells, cells.obs["donor_index"] == ADDED_DONOR)
+    means = get_shared_means(prepare_cells(tmp_path, cells))[: len(deviation)].T
+    figures = {"axis": score_rows(means, [deviation]), "zero_counts": correlate((means == 0).sum(axis=0), deviation)}
+    check_figures(profile_correlation=(figures[estimate], MAX_CORRELATION))
 
 
 def create_bright_cells(bright_count):
