@@ -43,6 +43,8 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 - [Differencing between preparations](prepare-differencing.md)
 - [Donor-keyed noise and caps](prepare-noise.md)
 - [Equal weights for donors](donor-weights.md)
+- [Noise that changes with the set of donors](cohort-noise.md)
+- [Disclosure in detail](privacy-details.md)
 - [Mixed and local lineages](prepare-lineage-mixing.md)
 - [Measuring disclosure](privacy-measurements.md)
 - [Columns that describe donors, edits, and a filter's mask](release-attributes.md)

@@ -69,6 +69,6 @@ accuracy from 0.023 to 0.015.
 
 Equal weights also remove noise that happened to mask the difference of two datasets. Over 24 cohorts each and 260 genes, a donor's correlation with the difference of the pool means rises from 0.28 to 0.34 with 9 donors, and from
 0.36 to 0.39 with 20; the maxima stay at 0.53 to 0.56. The 13 changes of `test_dataset_differences.py`, over 98 genes, rise from a mean of 0.40 to 0.49, and the largest from 0.61 to 0.71. The noise is designed for 0.45. A larger multiple for the gain
-would lower that at little cost to the matching, but it is untried.
+would lower that at little cost to the matching. [Noise that changes with the set of donors](cohort-noise.md) has since done so, and showed that most of this rise was chance.
 
-What remains is probably the cap: a donor who has half of a meta-cell is capped less there than elsewhere, and that gets no noise. Datasets of 0.4.0 keep their weights, because their links have left.
+I took the cap for the cause of what remains, but in the worst cohort it is [the suppression of dominated pools](bugs/dominated-pools.md). Datasets of 0.4.0 keep their weights, because their links have left.

@@ -119,6 +119,8 @@ one donor. With `min_metacell_donors` above 1, the pool means of links and relea
    less noise, because two datasets also cap different cells. Where `s` differs from the donor's weight `S` in the whole dataset, the offset also gets
    `(S - s + 2 z (S / max(1 - S, 0.5) - s / max(1 - s, 0.5)))` times its gain times the cluster's mean above the background, which counts as at most twice the average over its cells.
    Every cluster then has the same mixture of donors, so that the difference of two describes none of them.
+   The same product of gain and mean is added once more, times `4 u c S / max(1 - S, 0.5)`. `u` is -1 or 1, derived from the site's secret, the set of donor ids and the
+   feature name, and `c` is the largest `S` divided by the root of the sum of all `S²`. Datasets of 0.4.0 lack [this term](cohort-noise.md).
 6. Each valid pool's mean gets its cells' average of `offset - d`. That never lowers it below the background.
 7. With up to 1,000 shared cells, the noise can halve or double a feature. Its means above the background are then multiplied
    by the power of 1.5 that brings its highest ones nearest to their level without noise.

@@ -71,3 +71,21 @@ AUC without a clone is 0.56:
   regression of the pooled gene on all 50 components raised the AUC from 0.65 to 0.66, and adding each row's leverage lowered it.
 - A looser reference for two datasets, in which the donor has the 42% that the guard allows, permits 0.79. That would nearly
   have passed the three-dataset leak, so the tests use equal shares.
+
+## Sampled preparations and local model cells
+
+`python -m pytest -p journal.experiments.sampled_privacy tests/privacy` samples 70% of the cells in every preparation. Of 196 tests, three failed. One sets its own sample, and one is a control that has to exceed the
+limit with the weights of 0.4.0 and reached 0.56. The third is a figure: one of the clone's six AUCs was 0.84, where 0.82 is permitted. One cohort has a standard error of 0.11, so `experiments/clone_profile.py`
+averages 32. Entries are the mean AUC that is farthest from 0.5, with a standard error of 0.02; one below 0.5 reveals as much as its complement.
+
+| Case | RNA | Protein |
+|---|---|---|
+| No clone | 0.45 | 0.54 |
+| A clone of 300 in 3,200 cells, under the rules of 0.4.0 | 0.58 | 0.36 |
+| The same under the current rules | 0.59 | 0.32 |
+| The same with a sample | 0.63 | 0.29 |
+| A clone of 80 in 16,000 cells and about 5 of 1,000 model cells, fitted again | 0.65 | 0.41 |
+| The same with only the first fit | 0.68 | 0.32 |
+
+So the clone is not at chance, as the table above had it, with or without a sample. I did not find the path; the meta-cells keep most of their members from the first fit, which includes the clone.
+A real model has at least ten times as many cells as that of the last rows. On average 41 cells of that small clone were shared in RNA and 17 in protein, beside other donors' cells and within the floors.

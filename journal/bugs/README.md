@@ -174,6 +174,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [The progress of a release showed the number of local cells](release-progress.md)
 - [A z-scored gene below the floors showed how many cells express it](scaled-gene-of-one-donor.md)
 - [Latent scores left after an inconclusive round 0](scores-after-inconclusive-verdict.md)
+- [Suppressed means describe a dominant donor (open)](dominated-pools.md)
 - [Disclosures that the floors do not prevent](threshold-limits.md)
 - [A population of two donors was partly shared](two-donor-population.md)
 

@@ -53,7 +53,10 @@ def measure_cohort(seed):
             load_site_secret(layout)
         selections = [cells.obs["donor_index"] != donor for donor in (ADDED_DONOR, None, WITHDRAWN_DONOR)]
         versions = [Version(layout, f"v{i}", cells[rows], "rna", 3) for i, rows in enumerate(selections)]
-        figures = {f"metacells, {name}": score(versions, "metacells") for name, score in SCORES.items()}
+        figures = {"withheld genes": sum(item.tables["metacells"][GENES].isna().any().sum() for item in versions)}
+        for item in versions:  # A withheld gene counts as 0.
+            item.tables = {name: table.reindex(columns=COMMON_GENES).fillna(0) for name, table in item.tables.items()}
+        figures |= {f"metacells, {name}": score(versions, "metacells") for name, score in SCORES.items()}
         strangers = list_deviations(create_cohort(seed + 1000))
         for name, items in (("equal", versions), ("unequal", [item.copy_with_unequal_weights() for item in versions])):
             figures[f"{name}, difference"] = score_differences(items, "profiles")
