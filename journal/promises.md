@@ -1,6 +1,6 @@
 # The promises of release 0.5.0, and what checks each
 
-A model that wrote none of the product's code took these statements from the brief and the manual. It then read the recorded load
+A model that wrote none of the product's code took these statements from the manual. It then read the recorded load
 and the checks, to see whether a broken promise would show. Checks are functions in `tests/faults/checks/`, without their `check_` prefix.
 Paths are below `tests/`. [Another entry](promise-checks.md) has the mechanisms. [The fault model](../docs/guarantees.md#the-fault-model) limits all of them.
 
@@ -40,7 +40,7 @@ Paths are below `tests/`. [Another entry](promise-checks.md) has the mechanisms.
 
 ## Checked only by tests
 
-These tests use few nodes and no overlapping faults. The tester confirmed that each subject has tests, and did not review them all.
+These tests use few nodes and no overlapping faults. The model confirmed that each subject has tests, and did not review them all.
 
 | | Promise | Tests |
 |---|---|---|
