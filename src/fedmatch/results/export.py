@@ -18,7 +18,6 @@ import pyarrow.csv
 import pyarrow.parquet
 
 from fedmatch.arrays import list_ranges
-from fedmatch.datasets.sources.cell_names import encode_cell_names
 from fedmatch.errors import InputError
 from fedmatch.numerics.embedding import DIMENSION_COUNT
 from fedmatch.results.table import (
@@ -32,11 +31,11 @@ from fedmatch.results.table import (
     sort_fields,
 )
 from fedmatch.storage.hdf5 import write_hdf5_file
-from fedmatch.storage.hdf5_strings import StringWriter
 from fedmatch.storage.limits import check_disk_space
 
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
 _WARNING = "inconclusive quality check"
+_NAMES_PER_WRITE = 2**14
 _VALUE_BYTES = np.dtype(np.float32).itemsize
 _MAX_BATCH_BYTES = 2**26
 """The largest size of the imputed values in the rows of a table that are written at once."""
@@ -53,16 +52,15 @@ def _create_data_frame(parent: h5py.Group, name: str, column_names: Sequence[str
     return frame
 
 
-def _create_elements(fields: ExportFields, file: h5py.File) -> tuple[StringWriter, dict[str, h5py.Dataset]]:
-    """Write all but the values of the cells, and return the names' writer and the dataset of each column."""
+def _create_elements(fields: ExportFields, file: h5py.File) -> dict[str, h5py.Dataset]:
+    """Write all but the values of the cells, and return the dataset of each column."""
     row_count, datasets = fields.cells.row_count, {}
 
     def create_array(parent: h5py.Group, name: str, data_type: Any, *shape: int) -> Any:
         return _set_encoding(parent.create_dataset(name, (row_count, *shape), data_type), "array")
 
     frame = _create_data_frame(_set_encoding(file, "anndata", "0.1.0"), "obs", list(fields.columns))
-    name_writer = StringWriter(frame, "_index", row_count, fields.cells.rows.blocks[0].stop)
-    _set_encoding(name_writer.dataset, "string-array")
+    _set_encoding(frame.create_dataset("_index", (row_count,), h5py.string_dtype()), "string-array")
     for name, column in fields.columns.items():
         if column.categories is None:
             datasets[name] = create_array(frame, name, column.data_type)
@@ -81,14 +79,17 @@ def _create_elements(fields: ExportFields, file: h5py.File) -> tuple[StringWrite
         imputed["_index"] = frame["_index"]  # A hard link, so the names are stored once.
         for name in names:
             create_array(imputed, name, np.float32)
-    return name_writer, datasets
+    return datasets
 
 
 def _write_elements(fields: ExportFields, blocks: Iterator[Block], file: h5py.File) -> None:
     """Write the elements directly: an AnnData would hold millions of names as Python strings, and hash them."""
-    (name_writer, datasets), rows = _create_elements(fields, file), fields.cells.rows
+    datasets, rows, index = _create_elements(fields, file), fields.cells.rows, file["obs/_index"]
     for block in blocks:
-        name_writer.write_block(block.rows.start, *encode_cell_names(rows.read_names(block.rows)))
+        cell_names = rows.read_names(block.rows).cast(pa.binary())
+        for part in list_ranges(len(cell_names), _NAMES_PER_WRITE):
+            targets = slice(block.rows.start + part.start, block.rows.start + part.stop)
+            index[targets] = cell_names[part].to_numpy(zero_copy_only=False)
         for name, dataset in datasets.items():
             dataset[block.rows] = block.columns[name]
         if block.embedding is not None:
