@@ -38,14 +38,9 @@ WITHHELD_QUALITY = GeneQuality("withheld", np.nan)
 
 @compile_borrowing
 def _add_to_populations(indices: Array, sizes: Array, values: Array, sums: Array) -> None:
-    """Consecutive meta-cells mostly share a population, whose sums then stay in registers."""
-    population, total, weighted_total = np.uint32(0), 0.0, 0.0
-    for metacell, index in enumerate(indices):
-        if index != population:
-            sums[population, 0], sums[population, 1] = total, weighted_total
-            population, total, weighted_total = index, sums[index, 0], sums[index, 1]
-        total, weighted_total = total + values[metacell], weighted_total + values[metacell] * sizes[metacell]
-    sums[population, 0], sums[population, 1] = total, weighted_total
+    for metacell, population in enumerate(indices):
+        sums[population, 0] += values[metacell]
+        sums[population, 1] += values[metacell] * sizes[metacell]
 
 
 class SharedPopulations(NamedTuple):

@@ -135,11 +135,7 @@ def _encode_array(values: Array) -> tuple[str, memoryview]:
 
 def _decode_array(data_type: str, content: memoryview) -> Array:
     planes = np.frombuffer(content.toreadonly(), np.uint8).reshape(np.dtype(data_type).itemsize, -1)
-    values = planes[-1].astype(f"<u{len(planes)}", copy=False)
-    for plane in planes[-2::-1]:  # Unlike a transposition, shifts vectorise.
-        values <<= 8
-        values |= plane
-    return values.view(data_type)
+    return (np.stack(list(planes), axis=1) if len(planes) > 1 else planes).ravel().view(data_type)
 
 
 def encode_rows(packed: PackedRows) -> bytes:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from functools import partial
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import numpy as np
 
@@ -25,51 +25,45 @@ from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.preparation.zero_levels import ZeroLevels
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
-from fedmatch.numerics.kernels import compile_borrowing
+from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
 from fedmatch.numerics.linear_algebra import sum_rows
 
 _Result = TypeVar("_Result")
 
 
-class _Members(NamedTuple):
-    """The meta-cell and the stratum of each cell or entry. Narrow types keep the lookups from evicting the cache."""
-
-    metacells: Array
-    strata: Array
-
-
-@compile_borrowing
-def _find_members(rows: Array, cells: _Members, members: _Members) -> None:
-    for entry in range(len(rows)):
-        row = np.uint32(rows[entry])
-        members.metacells[entry], members.strata[entry] = cells.metacells[row], cells.strata[row]
+@compile_inlined
+def _split_member(member: np.uint64) -> tuple[np.uint64, np.uint64]:
+    """Return the meta-cell and the stratum."""
+    return np.uint64(np.uint32(member)), member >> np.uint64(32)
 
 
 @compile_borrowing
-def _add_column(values: Array, members: _Members, groups: Array, background: float, contributors: Contributors) -> None:
-    for entry in range(len(values)):
-        group = groups[members.strata[entry]]
-        add_contributor(contributors, members.metacells[entry], group, values[entry], background)
+def _find_members(rows: Array, cells: Array, members: Array) -> None:
+    for entry in range(len(members)):
+        members[entry] = cells[np.uint32(rows[entry])]
+
+
+@compile_borrowing
+def _add_column(values: Array, members: Array, groups: Array, background: float, contributors: Contributors) -> None:
+    for entry in range(len(members)):
+        metacell, stratum = _split_member(members[entry])
+        add_contributor(contributors, metacell, groups[stratum], values[entry], background)
 
 
 @compile_borrowing
 def _add_capped_column(
-    values: Array, members: _Members, pools: Pools, background: float, pool_sums: Array, stratum_sums: Array
+    values: Array, members: Array, pools: Pools, background: float, pool_sums: Array, stratum_sums: Array
 ) -> None:
     """A row of `stratum_sums` has the capped values, their squares, and the signals without caps or suppression."""
-    for entry in range(len(values)):
-        pool, stratum, value = pools.indices[members.metacells[entry]], members.strata[entry], values[entry]
+    for entry in range(len(members)):
+        metacell, stratum = _split_member(members[entry])
+        pool, value = pools.indices[metacell], values[entry]
         cap = pools.caps[pool]
         capped = np.float64(value if value < cap else cap) if pool else 0.0
         pool_sums[pool] += capped
         stratum_sums[stratum, 0] += capped
         stratum_sums[stratum, 1] += capped * capped
         stratum_sums[stratum, 2] += compute_signal(value, background)
-
-
-def _narrow_indices(indices: Array, maximum: int) -> Array:
-    """Only two types occur, which bounds the variants of the kernels."""
-    return indices.astype(np.uint16 if maximum < 2**16 else np.uint32)
 
 
 def _find_counted_rows(dataset: PreparedDataset) -> tuple[Array, Array]:
@@ -104,14 +98,11 @@ class _ColumnPooler:
             donors = dataset.restore_input_order(dataset.cell_donors[:])[self.input_rows]
         membership = _read_membership(dataset, self.input_rows, order, donors)
         self._pooler, is_shared = Pooler(membership), membership.metacells >= 0
-        shared_count = self._pooler.shared_count
         strata = self._pooler.strata.indices if self._pooler.strata else membership.groups
         stratum_count = self._pooler.strata.cell_counts.size if self._pooler.strata else self._pooler.group_count
         # A further meta-cell, which is suppressed, and a further stratum take the local cells.
-        self._cells = _Members(
-            _narrow_indices(np.where(is_shared, membership.metacells, shared_count), shared_count),
-            _narrow_indices(np.where(is_shared, strata, stratum_count), stratum_count),
-        )
+        metacells = np.where(is_shared, membership.metacells, self._pooler.shared_count)
+        self._cells = (np.where(is_shared, strata, stratum_count).astype(np.int64) << 32 | metacells).view(np.uint64)
         self._stratum_groups = np.zeros(stratum_count + 1, np.uint32)
         self._stratum_groups[strata[is_shared]] = membership.groups[is_shared]
         self._backgrounds = backgrounds = np.zeros(len(dataset.feature_factors), np.float32)
@@ -126,7 +117,7 @@ class _ColumnPooler:
             self._zero_levels = ZeroLevels(donors, is_shared)
 
     def _average_column(self, column: Column, feature: int, background: float) -> PoolMeans:
-        pooler, members = self._pooler, _Members(*(np.empty(len(column.rows), item.dtype) for item in self._cells))
+        pooler, members = self._pooler, np.empty(len(column.rows), np.uint64)
         _find_members(column.rows, self._cells, members)  # Later, it would evict the records from the cache.
         contributors = create_contributors(pooler.shared_count + 1, pooler.group_count)
         _add_column(column.values, members, self._stratum_groups, background, contributors)
@@ -158,7 +149,7 @@ class _ColumnPooler:
         values, is_suppressed = pooled.values, self._pooler.is_suppressed(pooled, background)
         is_background = values == background
         if background and is_background.any():
-            deficits = Column.compress_values(np.maximum(background - column.expand_values(len(self.input_rows)), 0))
+            deficits = Column.compress_values(np.maximum(background - column.expand_values(len(self._cells)), 0))
             minima = -np.inf if self._is_scaled else np.minimum(values, 0)  # Noise can overshoot.
             values = np.maximum(values - self._average_column(deficits, feature, 0.0).values * is_background, minima)
         if is_centered and (self._is_scaled or is_background.all()):

@@ -13,7 +13,7 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.blocks import Block, compute_offsets
 from fedmatch.numerics.kernels import compile_kernel
 
-_ENTRY = np.dtype([("row", "<i4"), ("value", "<f4")])
+_ENTRY = np.dtype([("row", np.int32), ("value", np.float32)])
 _ENTRIES_PER_CHUNK = 2**24
 _MAX_FILE_BYTES = 2**34
 """Features that do not fit into this, or into half of the free space, take a further pass over the source."""
@@ -48,17 +48,13 @@ def _count_entries(features: Array, counts: Array) -> None:
 
 @compile_kernel
 def _scatter_entries(block: Block, first_row: int, ends: Array, entries: Array) -> None:
-    """Append each entry of `block` to its feature, at the position in `ends`.
-
-    `entries` is a uint64 view of `_ENTRY`, because the number of stores that miss the cache limits the speed.
-    """
-    offsets, features, values = block
-    for row in range(len(offsets) - 1):
-        for index in range(np.uint64(offsets[row]), np.uint64(offsets[row + 1])):
-            feature, bits = np.uint32(features[index]), np.uint64(np.float32(values[index]).view(np.uint32))
-            position = np.uint64(ends[feature])
+    """Append each entry of `block` to its feature, at the position in `ends`."""
+    for row in range(len(block.offsets) - 1):
+        for index in range(np.uint64(block.offsets[row]), np.uint64(block.offsets[row + 1])):
+            feature = np.uint32(block.features[index])
+            entry = entries[np.uint64(ends[feature])]
+            entry["row"], entry["value"] = first_row + row, block.values[index]
             ends[feature] += 1
-            entries[position] = bits << np.uint64(32) | np.uint64(first_row + row)
 
 
 class ColumnFile:
@@ -83,7 +79,7 @@ class ColumnFile:
                 offsets = compute_offsets(counts)
                 ends = offsets[:-1].copy()
                 for first_row, member in chunk:
-                    _scatter_entries(member, first_row, ends, buffer.view("<u8"))
+                    _scatter_entries(member, first_row, ends, buffer)
                 self._write_chunk(buffer, offsets, rows.stop)
                 chunk, counts = [], np.zeros_like(counts)
         self._file.flush()
@@ -99,10 +95,10 @@ class ColumnFile:
 
     def read_column(self, index: int) -> Column:
         entries, position = np.empty(self._entry_counts[index], _ENTRY), 0
-        buffer, descriptor = entries.view(np.uint8).data, self._file.fileno()
+        buffer = entries.view(np.uint8).data
         for offsets in self._offsets:
-            start, stop = offsets.item(index), offsets.item(index + 1)
-            position += os.preadv(descriptor, [buffer[position : position + stop - start]], start)
+            start, stop = offsets[index : index + 2].tolist()
+            position += os.preadv(self._file.fileno(), [buffer[position : position + stop - start]], start)
         if position != entries.nbytes:
             raise OSError(f"read {position} of the {entries.nbytes} bytes of a feature from its temporary file")
         return _split_entries(entries)
