@@ -56,8 +56,41 @@ With the later changes of the method and of the floor's noise, those two gains a
 The held-out splits also gave 6 warnings of a swap among 97 partners, against none in the others. In three, one partner called most of a site's B cells
 plasmablasts, or the reverse. That is worth a warning, and a change would have been fitted to these splits, so the rule stays and its check is missed there.
 
+### Third attempt, with test splits
+
+The held-out splits had now been inspected, so six further consortia were defined before any rule was scored on them. Each entry is the accuracy under the floor, and without it.
+These runs precede the last change of the floor's noise.
+
+| Rule | Earlier splits | Held out | Test |
+|---|---|---|---|
+| The mean partner | 0.828; 0.718 | 0.814; 0.698 | 0.812; 0.694 |
+| **The vote** | 0.865; 0.776 | 0.883; 0.751 | 0.868; 0.744 |
+| A confusion matrix for each partner (Dawid and Skene), one step from the vote | 0.861; 0.765 | 0.883; 0.747 | 0.868; 0.740 |
+| The same with ten steps | 0.856; 0.760 | 0.867; 0.740 | 0.860; 0.740 |
+| Weights of `-log(1 - score)` | 0.866; 0.778 | 0.883; 0.752 | 0.868; 0.746 |
+| Each partner's scores replaced by their ranks | 0.866; 0.779 | 0.879; 0.752 | 0.868; 0.747 |
+| Each partner weighted by the log odds of its agreement | 0.865; 0.775 | 0.884; 0.751 | 0.868; 0.744 |
+| The oracle | 0.875; 0.861 | 0.895; 0.846 | 0.881; 0.843 |
+
+The confusion matrices assume independent errors, and so reinforce those that the partners share. No rule gains more than 0.003, so the vote stays.
+
+What binds under the floor is the public data. Its RNA has four donors, so all RNA sites have cells of the same donors. The protein sites, whose partners they are, gain 0.01 to 0.03, and the
+oracle only 0.02 to 0.05; no partner labels 4% to 6% of their cells. The RNA sites, whose partners have different donors, gain 0.06 to 0.13.
+
 A site computes the vote at each export instead of storing it. A stored consensus would need its own mirror, erasure and
 repair, and would go stale after a withdrawal.
+
+## The figures of release 0.5.0
+
+Of the benchmark's 231 runs, 19 were inconclusive and dropped. The target of a gain of 0.05 is missed in two of the six groups.
+
+| Gain over the mean partner; over the best; AUROC of the score | Earlier splits | Held out | Test |
+|---|---|---|---|
+| Without a floor | 0.058; 0.012; 0.80 | 0.053; 0.012; 0.78 | Just under 0.050; 0.002; 0.79 |
+| Under the default policy | 0.035; 0.018; 0.86 | 0.063; 0.023; 0.86 | 0.053; 0.024; 0.86 |
+
+At single sites the consensus can be below the best partner, which is unknown in practice: by 0.02 at the RNA sites of two blood splits. A benchmark's swap exchanges two labels
+that a partner gives to at least 5% of the cells each. The report flags 98% of 1,264 swaps, and none of 130 unchanged datasets.
 
 ## Swapped labels
 
@@ -85,6 +118,25 @@ often wins hardly any cell among the others. The next rules therefore sum the ot
 | **The same, if the others give both labels** | 97.3% | Not measured | 0 |
 
 The limit of 4% only fits the benchmark's own limit of 5%. The last condition keeps another vocabulary from being called a swap.
+
+### Each label must gain
+
+In all six false warnings of the held-out splits, the named partner really gave one of the two labels to the wrong cells. In five, nearly the whole gain came from that one direction.
+The variants were compared on the earlier and the held-out splits, and then run once on the test splits, before the last change of the floor's noise.
+
+| Rule | False, of 277 | False in the test, of 138 | Flagged in the test, under the floor; without | The same for labels with 1% to 5% |
+|---|---|---|---|---|
+| The gain exceeds 0.5 | 6 | 4 | 98.9%; 98.7% | 92%; 88% |
+| **And each of the two labels gains** | 4 | 2 | 98.9%; 98.0% | 88%; 84% |
+| Each gains half of that limit | 1 | 1 | 98.9%; 93.4% | 83%; 73% |
+| The gain exceeds 0.5, and each label is the other's best match | 4 | 2 | 98.9%; 79.8% | 83%; 57% |
+| The gain exceeds 0.5, and the optimal assignment of all labels has the exchange | 4 | 3 | 98.0%; 89.1% | 87%; 63% |
+| The gain exceeds 0.5, and is positive against most single partners | 6 | 4 | 98.9%; 98.7% | 92%; 86% |
+
+The second rule is the definition of a swap, and adds no number. The third would meet the limit of 5% false warnings in every group, but misses 95% of detected swaps, which matters more.
+
+Three of the 37 partners of the held-out tumours are still flagged. All three are one RNA site, whose runs call most B cells plasmablasts, and give the label B to a few other cells. From the
+labels alone, that cannot be told from a swap of a rare label.
 
 ## The researcher's report
 

@@ -113,3 +113,20 @@ What remains at a server is spread over its messages, so more servers are the re
 
 The alignment takes 8 ms for each run, at 49 as at 400 runs. A scheduling pass still visits every unfinished run, but is limited to about a
 tenth of the server's time.
+
+The 100 sites were run again shortly before the release, on 7 to 9 cores that other work shared. Undisturbed, they took 562 s, and a run cost 1.12 core-s at the sites, 0.18 at the servers and
+0.16 at the shards. In the second atlas, all nodes and the client were killed twice, and restarted with 24 and then 6 shards; a site and a server were killed after 1,205 runs.
+The map and the exports of all 100 sites had the same digest. The nodes need about 31 GB together, and an export with 50 partners takes 4 core-s.
+
+## Rules that the manual omits
+
+- A transfer that the policy refuses is retried within 5 s, and its receiver learns the reason. One that fails, as for a missing column, is retried at intervals that double up to 10 minutes, and at once by an update.
+- An update that would not change a succeeded atlas keeps its version. `--links` repeats the runs whose links change, and `--accept-inconclusive` only the failed ones.
+- A name that is submitted again after its removal continues the version numbers.
+- Labels that are transferred again change the exports of every version with that run. Otherwise no kill changes an export.
+- A site that has lost its alignment after a withdrawal regains it only by an update. An update that has no axes yet is then rotated by the other sites alone.
+- A site sends labels and its summary only while the certificate that signed the version is valid.
+- With two partners or datasets, a warning of a swap names both. The report tests labels with at least 2% of a dataset, and its page lists the seven datasets that agree least.
+- The map has shares and no counts of cells, and the number of local cells stays at the site.
+- An export writes five bytes for each cell and partner to a temporary file.
+- An alignment's summary has each population's share, its mean scores in each run and its position in the last version, and the population of up to 1,024 pairs of each run. Each site also gets back the rotation to the last version.

@@ -44,3 +44,19 @@ RNA sites joins, the others' populations move by 0.05 to 0.14, on a sphere of ra
 
 The alignment takes 7 ms for each run, mostly in its eight sweeps, which is 18 s for 2,500 runs. With four sweeps, the modality mixing of
 the two breast studies fell from 0.530 to 0.512, and with two to 0.504; six other splits changed by at most 0.011 in any figure but the axes' shift. So there are still eight.
+
+## The figures of release 0.5.0
+
+They are from `make accuracy ARGS=atlas`, for the shared meta-cells of the sites that have a succeeded run. Labels are transferred by 5 neighbours at the other sites of the same modality.
+
+| Split | Purity in one run | Purity | Modality mixing | Label transfer | `axis_shift` when a site joins |
+|---|---|---|---|---|---|
+| `mibi_dcis`, 7 of 8 sites | 0.886 | 0.897 | 0.65 | 0.915 | 0.17 |
+| `mibi_dcis` under the default policy, 4 + 3 sites | 0.872 | 0.875 | 0.71 | 0.895 | 0.14 |
+| Five further tumour splits under that policy | 0.86 to 0.90 | 0.89 to 0.91 | 0.64 to 0.70 | 0.90 to 0.93 | 0.05 to 0.15 |
+| Two breast studies, 8 of 9 sites | 0.908 | 0.921 | 0.53 | 0.910 | 0.13 |
+| Eight blood splits, 3 + 4 sites | 0.70 to 0.81 | 0.71 to 0.81 | 0.85 to 0.97 | 0.72 to 0.80 | 0.06 to 0.07 |
+| Two spleen splits, 3 + 3 sites | 0.84 | 0.83 and 0.85 | 0.74 and 0.77 | 0.84 and 0.85 | 0.08 and 0.11 |
+| `cytof_blood`, 1 + 4 sites | 0.884 | 0.789 | 1.41 | 0.834 | 0.05 |
+
+Single cells mix less well than meta-cells, as they do in one run.

@@ -104,3 +104,95 @@ The target is a median correlation of 0.95 between the imputed and the measured 
 
 In `mimitou`, privacy costs 0.015 and the matching 0.045, so no expansion reaches the target. The last two rows lose 0.002 to 0.004 in the genes' overall correlation. On the first seeds, projecting the profiles on 8
 components lost up to 0.05, and neither a deconvolution with the receiver's cells nor shrinking by `predictability` gained.
+
+### Where the gap in `mimitou` comes from
+
+The target was set on types of at least 130 cells, and the benchmark scores those of at least 30. `mimitou` has 24 clusters of T cells, and the measured means of
+the small ones are themselves noisy. On six splits that no setting was chosen on (seeds 6 to 11), the median is 0.911 for the types with 30 cells and 0.958 for those with 130;
+in `teaseq`, 0.955 and 0.962. The benchmark keeps its stricter limit, and so keeps its miss.
+
+## Other expansions
+
+`teaseq` missed three targets by at most 0.002 on the benchmark's three splits. The variants below were compared on those, and the entries are from seeds 6 to 11.
+The standard error of the first row is 0.001 overall, and 0.001 to 0.007 within types.
+
+| Expansion | Genes, `teaseq` | Genes, `mimitou` | Proteins, `teaseq` | Proteins, `mimitou` |
+|---|---|---|---|---|
+| Target | 0.275 / 0.060 | 0.325 / 0.095 | 0.575 / 0.220 | 0.800 / 0.400 |
+| **Unchanged** | 0.277 / 0.0599 | 0.330 / 0.100 | 0.576 / 0.230 | 0.805 / 0.415 |
+| 30% of a ridge regression of the profiles on the directions | 0.276 / 0.058 | 0.330 / 0.101 | 0.576 / 0.229 | 0.809 / 0.425 |
+| That regression, plus the average of its residuals | 0.263 / 0.047 | 0.324 / 0.095 | 0.566 / 0.204 | 0.809 / 0.418 |
+| The correction from the cells' weights instead of the directions' | 0.276 / 0.060 | 0.330 / 0.100 | 0.576 / 0.230 | 0.805 / 0.415 |
+| Each cell averaged with its 15 neighbours | 0.276 / 0.059 | 0.327 / 0.094 | 0.575 / 0.226 | 0.801 / 0.398 |
+| The square roots of the pair counts | 0.276 / 0.060 | 0.328 / 0.098 | 0.575 / 0.229 | 0.806 / 0.416 |
+| Weights scaled until each population gets its share of the cells | 0.277 / 0.0602 | 0.329 / 0.101 | 0.577 / 0.231 | 0.808 / 0.419 |
+
+The last row would pass the one remaining target, by less than the standard error. It needs 20 passes over a sample of the cells, and a withdrawal would then move
+every other cell's values, so it was rejected. The unchanged expansion is at the targets of `teaseq` within the noise of a split. What binds is the data: a regression on the
+true pairs reaches only 0.282 / 0.040 for its genes.
+
+## Imputation at full size
+
+Since meta-cells share their candidates, cells choose 28% of the pairs at full size instead of 49%, and imputation had been checked only on small data.
+`experiments/full_size_imputation.py` correlates 300 unlinked genes with the measured RNA of 100,000 protein cells. Both sites have a million simulated cells (`--seed 101`),
+60,000 meta-cells and a floor of 3 donors. Each entry is one run: overall / within types / the median contrast between types.
+
+| | `balanced` | `shifted` |
+|---|---|---|
+| Genes by name, release 0.4.0 | 0.256 / 0.027 / 0.967 | 0.243 / 0.024 / 0.951 |
+| Genes by name | 0.256 / 0.027 / 0.964 | 0.241 / 0.024 / 0.948 |
+| Profiles | 0.261 / 0.027 / 0.961 | 0.246 / 0.024 / 0.952 |
+
+The shared candidates cost at most 0.003. That includes the stronger floors of 0.5.0 and another site secret. `balanced` was run before the last change of the noise.
+
+## A third attempt at 30 core-s
+
+The machine had a load of 50 to 150, at which one kernel's time varies by half, so variants were run alternately on 60 genes. Times are in milliseconds for a gene, and every
+step keeps the bytes of 505 profiles.
+
+| Step | Effect |
+|---|---|
+| 1. The cells' meta-cells and strata in two bytes each, instead of one word of eight | Lookup, totals and first validation 2.4 to 1.8 |
+| Also sorting the entries into tiles of 4,096 meta-cells, which are cleared, summed and validated in the cache | 1.7: the sort costs what it saves |
+| 2. One store of eight bytes for each entry of the temporary file | 7.9 ns to 5.8 ns for an entry |
+| Transposing each block first, or 256 features at a time | No further gain |
+| 3. Byte planes joined by shifts | Half of that step, which took 0.9 s in all |
+| 4. A population's sums in registers | Not timed alone; the step took 1.0 s in all |
+| Validating after the merge, with or without a branch; a constant width of the records | No gain: pools 4.0 before and after |
+| A second filter of the edges; a shortcut for pools without a count; more frequent flattening | No gain |
+| The later ranks of the graph stored by meta-cell | 3.6 to 4.0 |
+| Neighbours in two bytes | 3.6 to 3.3. It is 2% of the request, and a second variant of the slowest kernel to compile |
+
+I expected the records' memory to bind the pools. But for a sparse gene, the union-find without any record took as long. Such a gene needs 50,000 to 59,000 unions, and a dense one
+4,000 to 28,000, so the rare genes cost most there.
+
+The four numbered steps should have saved 5 s, and are in `experiments/narrow_pooling.diff`. They were reverted, because the whole request does not show it:
+
+| Core-seconds | Before | After |
+|---|---|---|
+| The request on an idle Zen 3, alternately, with four threads | 70 and 56 | 71, 59 and 62 |
+| The pooling on a Zen 5 with a load of 35 to 55, alternately, with one thread | 61, 53 and 55 | 58, 56 and 68 |
+| Half of the genes, both at once on two cores | 31.8, 30.6, 27.0 and 31.7 | 30.3, 31.7, 26.5 and 30.8 |
+
+No run came near the estimated limit of 35; an idle Zen 5 was not measured. In a profile of 67 s, the pools take 17, the totals and the caps 10, the temporary file 10,
+decoding and normalising 8, and the noise 6; the rest is spread over many steps. What binds is the contributor floor for each of 300 million pairs of a gene and a meta-cell. Only one of the two
+designs above, which change what is disclosed or resolved, would reach 30.
+
+On the idle Zen 3, a repeated request takes 0.2 to 0.3 core-s, all markers 5.6 to 6.8, an h5ad export 3.6 to 4.4 without a gene and 8.4 with 100, and 100 genes by name 12 to 14 (11 MB).
+
+## The expansion and the steps' costs
+
+A population's weight is its number of pairs times `exp(6 * cosine)`, where the cosine is between the cell's `X_match` and the mean direction of those pairs. Each profile is
+first raised or lowered by what this average takes from its own population. A gene set's column has the mean `predictability` of its genes, and is `suppressed` if most of them are.
+The receiver cannot tell whether the sender lacks a name, or its policy or floors withhold it. An export takes four bytes for each cell and column, and is written in blocks.
+
+## Why there is no p-value
+
+| Simulation without a true difference | Genes with p < 0.05 in a paired test over 8 donors |
+|---|---|
+| A niche that differs only by spillover from neighbouring cells | 48% |
+| A state that changes only proteins | 61% |
+| Genes shuffled among the RNA cells | 58% |
+
+These figures are from a prototype on release 0.4.0. Permuting donors gives the same rates, and a second partner repeats the false effects at
+r = 0.7 to 0.9.
