@@ -62,3 +62,57 @@ Declarations come from the scoring labels. A simulated site has 20,000 cells. Wi
 runs once for each of two biologies.
 
 The *reference* has the figures of this release, in `benchmarks/accuracy/reference.csv`; `--update-reference` replaces them.
+
+## Figures of release 0.5.0
+
+[Accuracy](../docs/accuracy.md) has the main figures. These are of the same run of `make accuracy`; a slash separates protein from RNA cells.
+
+| Missed target | Measured |
+|---|---|
+| `real`: mean macro recall 0.70, declared | 0.692 |
+| `real`: no dataset below its best peer | The spleen is 0.042 below Harmony in accuracy |
+| `real`: at most 3% of shared types unmatched | 10% to 11% of the tumours' protein cells, 7% of the RNA of `mimitou`, 3.4% of the spleen |
+| `dim-markers`: no run over 25% wrong | Two, [with a warning](lineage-traces.md#further-attempts) |
+| `order`: the seed changes at most 0.02 | 0.043 |
+| `scales`: a range of 0.03 | 0.10 in `cytof_marrow`, 0.08 in the spleen, and at most 0.04 elsewhere |
+| `tissue`, `donors`, `independent`: no failed run | 9 of 45, 12 of 57 and 3 of 45 |
+| `donors`: 95% of the filtered T cells are matched | 82% / 100% in `mibi_breast`, 86% / 65% in `mibi_dcis` |
+| `floor`: a loss of at most 0.02 | 0.033 in coverage and 0.023 in lineage accuracy, of which [the donors' noise](cohort-noise.md#cost) has a part |
+| `atlas`: a gain of 0.05 over the mean partner; 5% false alarms | 0.035; 8% |
+
+Against the reference from before the last speed changes, `real` also missed by 0.014 in `mibi_dcis`, which is the seeds' variation, and the second generator
+by 0.014 in macro recall, which is [a real loss](speed-candidates.md#a-loss-that-the-release-check-found). The reference was then replaced.
+
+| `floor` with a third of the RNA: no floor → default policy | `mibi_breast` | `mibi_dcis` |
+|---|---|---|
+| Protein cells with a label | 0.91 → 0.88 | 0.94 → 0.95 |
+| With the right lineage; a wrong one | 0.80 → 0.77; 0.12 → 0.11 | 0.84 → 0.85; 0.10 → 0.10 |
+| With the right type | 0.52 → 0.73 | 0.71 → 0.81 |
+| Carcinoma labelled as normal; with all RNA | 0.18 → 0; 0.18 → 0.04 | 0.15 → 0; 0.16 → 0.13 |
+| Worst Spearman correlation of the donors' CD4 shares; with all RNA | 0.75 → 0.93; 0.85 → 0.92 | 0.64 → 0.64; 0.53 → 0.65 |
+| RNA cells with the right lineage; type | 0.92 → 0.94; 0.89 → 0.82 | 0.94 → 0.91; 0.91 → 0.84 |
+
+| `donors`: accuracy | No donor column | Default policy | Local cells |
+|---|---|---|---|
+| `imaging` | 0.65 / 0.73 | 0.74 / 0.85 | 1% / 0% |
+| `tumour` | 0.55 / 0.58 (20% fail) | 0.44 / 0.50 (40% fail) | 11% / 0% |
+| `carcinoma` | 0.38 / 0.50 (40% fail) | 0.43 / 0.49 (40% fail) | 18% / 30% |
+| `mibi_breast`, with a floor at the protein site only | 0.81 / 0.93 | 0.78 / 0.91 | 17% / 0% |
+| `mibi_dcis` | 0.77 / 0.90 | 0.81 / 0.85 | 13% / 39% |
+
+Those failures are of five biologies with one draw of the noise each, and had been 20% and 0% before the donors' noise. That looked like a regression, so both
+versions ran with six site secrets: 9 of 60 runs failed before and 12 of 60 after, and the others had the same accuracy, 0.72 to 0.74 from protein to RNA.
+
+With one lineage too many or too few in each declaration, 99% of 197 runs are safe, and 26% and 20% succeed. With traces that are declared, 99% of 224 are safe
+and 7% succeed. [Each gene's status](gene-quality.md), from `experiments/gene_quality.py` with about 2,000 genes; `mibi_dcis` is unpaired, so its RNA cells are compared with their own imputation:
+
+| | `teaseq` | `mimitou` | `mibi_dcis` |
+|---|---|---|---|
+| Spearman correlation of `predictability` with the imputation's correlation | 0.92 | 0.94 | 0.84 |
+| Median correlation of `usable` genes; of `poorly_predicted` ones | 0.29; 0.08 | 0.35; 0.07 | 0.39; 0.06 |
+| Flagged, of the genes with a correlation below 0.1 | 93% | 91% | 94% |
+| Flagged, of those below a quarter of their level | 4 of 4 | 10 of 11 | 95% of 202 |
+| Flagged, of those with a correlation above 0.3 and half of their level | 0% | 0% | 5% |
+
+These earlier figures were not measured again. Without `mix_lineages`, about 15% of the protein cells of `floor` get a label, and 4% to 5% a wrong lineage.
+With every marker of `teaseq` split into two channels, none of 200 runs with shuffled links succeeds. In one test, 7 of 3,000 pairs of the assignment differ from the optimum.

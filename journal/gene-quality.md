@@ -46,4 +46,4 @@ genes of the privacy test were at first not flagged, because they had made their
 The total is not stored, so linked genes lost their shortcut through the dataset's stored means. Storing the bit would
 change every dataset's digest, and the datasets of 0.4.0 would still lack it.
 
-`experiments/gene_quality.py` gives the final figures, which are in `docs/accuracy.md`.
+`experiments/gene_quality.py` gives the final figures, which are [with the benchmark's](accuracy-benchmark.md#figures-of-release-050).

@@ -68,7 +68,8 @@ thousandths. The first six rows are of four biologies and seeds, the last five o
 | **The larger deficit if the embedding's exceeds it** | 0 | 0.59 / 0.80 | -1 / -2 | 0 / 0 |
 
 **Choice.** The last rule only unmatches more, and no real dataset loses accuracy. Of the 1,853 runs with missing lineages, traces and
-dim markers, it changes 17 and refuses none. Requiring both deficits would return 0.044 to the RNA of `mimitou` and 0.013 to that of
+dim markers, it changes 17 and refuses none. It finds 25% of the site-only protein cells of `cytof_blood` instead of 1%, and nothing more on the other real
+datasets or in the parts `held-out` and `independent`, which took no part in the choice. Requiring both deficits would return 0.044 to the RNA of `mimitou` and 0.013 to that of
 `teaseq`, but would match more site-only cells, and a wrong match is worse than none.
 
 **Left.** This removes the dependence on the seed in one case, and not the limit. On real data the compositions differ so much that a

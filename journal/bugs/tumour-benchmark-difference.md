@@ -11,4 +11,4 @@
 | A third | 0.7% | 2,966 |
 
 Neither the RNA key nor the links matter. With the cluster's datasets and spec, the benchmark's code gave the same pair as the cluster for each of the
-two million cells, so equal specs do give equal results, and nothing was changed. [Accuracy](../../docs/accuracy.md#missing-lineages) states the range.
+two million cells, so equal specs do give equal results, and nothing was changed. [Accuracy](../../docs/accuracy.md#simulations) states the benchmark's figure.

@@ -53,7 +53,7 @@ def impute_all_genes(name, tables, floor, directory):
     with open_source(directory / "rna.h5ad", "rna") as source:
         pooled = pool_features(rna, source, np.arange(len(rna.feature_names)))
     request, sender = type("Request", (), {"names": rna.feature_names}), SimpleNamespace(pool_genes=lambda _: pooled)
-    content, imputed = genes.compute_release(request, sender, rna, results["rna"]["pair_metacells"]), {}
+    content, imputed = genes.compute_release(request, sender, rna, results["rna"]), {}
     for side, dataset in datasets.items():
         result, fields = StoredResult(None, dataset, results[side]), ReleasedFields()
         cells = ResultCells(result)
