@@ -264,9 +264,8 @@ def _compute_lane_dot(block: Array, values: Array, bias: Any, lane: int) -> Any:
 
 @compile_inlined
 def store_lane(block: Block, lane: int, words: Array) -> None:
-    lanes = block.words.reshape(-1)
-    for word in range(WORD_COUNT):
-        lanes[np.uint64(word * BLOCK_SIZE + lane)] = words[word] ^ WORD_BIAS
+    for word in range(WORD_COUNT):  # A `reshape` would be a call into numba's C library for each lane.
+        block.words[word, np.uint64(lane)] = words[word] ^ WORD_BIAS
 
 
 @compile_borrowing
