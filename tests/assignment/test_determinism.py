@@ -54,11 +54,11 @@ def test_result_does_not_depend_on_the_instruction_set():
 
 
 @pytest.mark.parametrize(("idle_core_count", "expected"), [(0, 1), (2, 3), (30, 4)])
-def test_threads_are_limited_to_the_idle_cores_of_each_solve(idle_core_count, expected):
+def test_threads_are_limited_to_the_idle_cores_of_each_scan(idle_core_count, expected):
     threads, indices, barrier = ScanThreads(), set(), threading.Barrier(expected, timeout=30)
-    threads.set_thread_count(4)
-    threads.limit_threads(0)
-    threads.limit_threads(idle_core_count)
+    threads.set_thread_count(4, iter([0, idle_core_count]).__next__)
+    threads.limit_threads()
+    threads.limit_threads()
 
     def record_thread(thread_index, _):
         indices.add(thread_index)

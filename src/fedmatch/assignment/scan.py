@@ -206,6 +206,7 @@ class Scanner:
         """Store good targets with a positive score in `output`."""
         costs, offsets = compute_costs(self._targets, prices, *settings[:2]), np.empty(len(entries) + 1, np.int32)
         offsets = offsets[: _fill_batch_offsets(entries, offsets) + 1]
+        SCAN_THREADS.limit_threads()
         parts = SCAN_THREADS.split_range(len(offsets) - 1, _MIN_THREAD_BATCH_COUNT)
         while len(self._scratches) < min(len(parts), SCAN_THREADS.thread_count):
             self._scratches.append(_create_scratch(self._targets))

@@ -13,16 +13,18 @@ class ScanThreads:
     """The calling thread has index 0. It never waits for a thread that has not started, as on a busy machine."""
 
     def __init__(self) -> None:
-        self.thread_count = self._max_count = 1
-        self._executor: Executor | None = None
+        self.set_thread_count(1)
 
-    def set_thread_count(self, thread_count: int) -> None:
-        self._executor = create_thread_pool(thread_count - 1) if thread_count > 1 else None
+    def set_thread_count(self, thread_count: int, count_idle_cores: Callable[[], int] | None = None) -> None:
+        """Without `count_idle_cores`, every scan uses all threads."""
+        self._count_idle_cores = count_idle_cores
+        self._executor: Executor | None = create_thread_pool(thread_count - 1) if thread_count > 1 else None
         self.thread_count = self._max_count = thread_count
 
-    def limit_threads(self, idle_core_count: int) -> None:
-        """Call this between solves. On a busy machine, further threads only add an eighth to the CPU time."""
-        self.thread_count = min(self._max_count, 1 + idle_core_count)
+    def limit_threads(self) -> None:
+        """Call this before each scan. On a busy machine, further threads only add an eighth to the CPU time."""
+        if self._count_idle_cores and self._max_count > 1:
+            self.thread_count = min(self._max_count, 1 + self._count_idle_cores())
 
     def process_items(self, function: Callable[[int, _Item], None], items: Sequence[_Item]) -> None:
         """Call `function` with a thread's index and each of `items`, and return once all calls have ended."""

@@ -47,7 +47,6 @@ def _align(message: messages.Align) -> messages.Aligned:
 def _solve(message: messages.Solve) -> messages.Solved:
     if message.algorithm_version != ALGORITHM_VERSION:
         raise InputError(f"the run has algorithm version {message.algorithm_version}, expected {ALGORITHM_VERSION}")
-    SCAN_THREADS.limit_threads(count_idle_cores())
     with _SOLVE_SECONDS.time():
         protein, rna = (decode_arrays(message.summaries[side]) for side in SIDES)
         solution = solve_round(message.parameters, message.previous_reports, protein, rna)
@@ -62,7 +61,7 @@ async def serve_shard(directory: Path) -> None:
     config = load_node_config(directory)
     if not config.servers:
         raise InputError(f"the configuration in {directory} lists no servers")
-    SCAN_THREADS.set_thread_count(config.thread_count or get_default_thread_count())
+    SCAN_THREADS.set_thread_count(config.thread_count or get_default_thread_count(), count_idle_cores)
     check_kernels()
     check_solver()
     populate_heap(_HEAP_BYTES)
