@@ -5,9 +5,12 @@ import itertools
 import os
 import signal
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from typing import Any, TypeVar
 
 PARENT_PID_VARIABLE = "FEDMATCH_PARENT_PID"
 """A node that has this environment variable stops once the process with that id is no longer its parent."""
@@ -27,6 +30,7 @@ _HEAP_BLOCK_BYTES = 1 << 20
 _PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 """Parameters of glibc's mallopt."""
+_Result = TypeVar("_Result")
 
 
 def count_cores() -> int:
@@ -60,6 +64,42 @@ def count_idle_cores() -> int:
     """Return the machine's cores minus its threads that are runnable right now."""
     runnable_count = int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])
     return max((os.cpu_count() or 1) - runnable_count, 0)
+
+
+class IdleCoreExecutor(Executor):
+    """Its `map` computes in the calling thread, and adds threads, up to `thread_count` in all, as cores become idle."""
+
+    def __init__(self, thread_count: int, added_niceness: int = 0) -> None:
+        self._helper_count = thread_count - 1
+        self._executor = create_thread_pool(max(self._helper_count, 1), added_niceness)
+
+    def map(  # type: ignore[override]  # It has no timeout and no chunksize.
+        self, function: Callable[..., _Result], *iterables: Iterable[Any]
+    ) -> Iterator[_Result]:
+        calls, results = deque(enumerate(zip(*iterables, strict=True))), dict[int, _Result]()
+        futures: list[Future[None]] = []
+
+        def execute_calls(before_call: Callable[[], object] = bool) -> None:
+            while True:
+                try:
+                    index, arguments = calls.popleft()
+                except IndexError:
+                    return
+                before_call()
+                results[index] = function(*arguments)
+
+        def add_threads() -> None:
+            if (count := min(self._helper_count - len(futures), len(calls))) > 0:
+                futures.extend(self._executor.submit(execute_calls) for _ in range(min(count, count_idle_cores())))
+
+        try:
+            execute_calls(add_threads)
+        finally:
+            calls.clear()
+            for future in futures:
+                if not future.cancel():
+                    future.result()
+        return (results[index] for index in range(len(results)))
 
 
 def configure_allocator() -> None:

@@ -9,7 +9,7 @@ from fedmatch.protocol.calls import Call, CallOutput, ComputeResult
 from fedmatch.protocol.spec import Spec
 from fedmatch.site.daemon.computation import EncodedModel
 from fedmatch.site.daemon.workers.base import RunInputs, Session, Worker
-from fedmatch.system import create_thread_pool
+from fedmatch.system import IdleCoreExecutor, create_thread_pool
 
 ModelInputs = tuple[CalledDataset, Spec, Selection | None]
 _RESULT_NICENESS = 10
@@ -17,13 +17,13 @@ _RESULT_NICENESS = 10
 
 
 class ThreadWorker(Worker):
-    """A result's passes over cells use `cell_thread_count` threads."""
+    """A result's passes over cells use up to `cell_thread_count` threads."""
 
     def __init__(self, step_thread_count: int, cell_thread_count: int) -> None:
         super().__init__(step_thread_count)
         self._step_executor = create_thread_pool(step_thread_count)
         self._result_executor = create_thread_pool(1, _RESULT_NICENESS)
-        self._cell_executor = create_thread_pool(cell_thread_count, _RESULT_NICENESS) if cell_thread_count > 1 else None
+        self._cell_executor = IdleCoreExecutor(cell_thread_count, _RESULT_NICENESS)
 
     async def start_threads(self) -> None:
         for executor in (self._step_executor, self._result_executor):
