@@ -50,7 +50,7 @@ The metrics equal those computed from the exported files of `fedmatch match`, to
 | `tissue` | The tissue scenarios, seeds 1 to 5 | `imaging`, `tumour` and `carcinoma` succeed. No run gives over 25% of a site's cells a wrong lineage |
 | `donors` | `imaging`, `tumour`, `carcinoma`, `mibi_breast` and `mibi_dcis`, with and without the floor of 3 donors; the last two also with two T-cell filters | No run fails under the floor, and 95% of the selected cells are matched |
 | `floor` | The protein cells of `mibi_breast` and `mibi_dcis` with all or a third of the RNA of `mibi_dcis`, under the default policy and without a floor. Three site secrets, the built-in links, and released labels in both directions | No run fails. The floor costs at most 0.02 in coverage, lineage accuracy and wrong lineages of the protein cells, and 0.03 in those of the RNA cells; 0.06 in the protein cells' type accuracy and in carcinoma that is labelled as normal; and 0.15 in any run's Spearman correlation of the donors' CD4 shares |
-| `atlas` | 13 consortia of real datasets that are [divided among sites](../docs/atlas.md#accuracy) | The consensus gains 0.05 over the mean partner and loses nothing against the best. Its score has an AUROC of 0.77. 95% of swapped labels are flagged. In `mibi_dcis`, the embedding loses at most 0.02 in purity, mixes the modalities at 0.55 and transfers labels at 0.90 |
+| `atlas` | 19 consortia of real datasets that are [divided among sites](../docs/atlas.md#accuracy) | The consensus gains 0.05 over the mean partner and loses nothing against the best. Its score has an AUROC of 0.77. 95% of swapped labels are flagged. In `mibi_dcis`, the embedding loses at most 0.02 in purity, mixes the modalities at 0.55 and transfers labels at 0.90 |
 | `large-tumour` | `simulate --cells 1000000 --scenario tumour --seed 3` with the floor of 3 donors, declared and undeclared | Declared runs succeed. No run gives over 10% of a site's cells a wrong lineage |
 | `held-out` | The paired scenarios, seeds 101 to 103, for evaluation only | At most 0.01 below the reference |
 | `independent` | A second generator with continuous intensities, negative binomial counts and a random tree of types; up to 100,000 cells | The same |
