@@ -189,6 +189,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 - [The fault experiment and its checker](faults-checker.md)
 - [The faults and checks of release 0.5.0](faults-catalogue.md)
 - [The promises of release 0.5.0, and what checks each](promises.md)
+- [The independent check of release 0.5.0](release-check.md)
 - [Extending the fault check to requests, removals and stalls](faults-requests-and-stalls.md)
 - [The fault check with changes of servers](faults-membership.md)
 - [Bugs that the fault tests found](faults-bugs.md)
