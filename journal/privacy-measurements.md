@@ -74,8 +74,8 @@ AUC without a clone is 0.56:
 
 ## Sampled preparations and local model cells
 
-`python -m pytest -p journal.experiments.sampled_privacy tests/privacy` samples 70% of the cells in every preparation. Of 196 tests, three failed. One sets its own sample, and one is a control that has to exceed the
-limit with the weights of 0.4.0 and reached 0.56. The third is a figure: one of the clone's six AUCs was 0.84, where 0.82 is permitted. One cohort has a standard error of 0.11, so `experiments/clone_profile.py`
+`python -m pytest -p journal.experiments.sampled_privacy tests/privacy` samples 70% of the cells in every preparation. Of 217 tests, five failed. Two are expected failures that pass with a sample. One sets its own sample, and one is a control that has to exceed the
+limit with the weights of 0.4.0 and reached 0.56. The fifth is a figure: one of the clone's six AUCs was 0.84, where 0.82 is permitted. One cohort has a standard error of 0.11, so `experiments/clone_profile.py`
 averages 32. Entries are the mean AUC that is farthest from 0.5, with a standard error of 0.02; one below 0.5 reveals as much as its complement.
 
 | Case | RNA | Protein |
