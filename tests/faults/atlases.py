@@ -29,7 +29,7 @@ MAP_NAME = "map"
 """Stands for the researcher's map among the names of the sites."""
 _DRAIN_SECONDS = 240.0
 _SITES_WITH_WORKERS = ("protein-1", "rna-1")
-"""They get remote workers after the references."""
+"""These sites get remote workers after the references."""
 
 
 class _Load(AtlasLoad):

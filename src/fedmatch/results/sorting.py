@@ -11,7 +11,7 @@ from fedmatch.arrays import Array, list_ranges
 from fedmatch.numerics.kernels import compile_borrowing
 
 _ROWS_PER_READ = 4096
-"""They fit into the L2 cache."""
+"""This many rows fit into the L2 cache."""
 
 
 @compile_borrowing
