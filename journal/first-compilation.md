@@ -29,3 +29,16 @@ core-s. The solver's `_scan_batches` takes 14 of them with its callees, the link
 | Omitting the labels' kernels from a `match` without labels | About 7; not built, because it needs a second list |
 
 The call was not timed again. The target needs another 20 core-s, from kernels whose shape decides their speed.
+
+## Under 25 s
+
+| Change | Gain |
+|---|---|
+| No garbage collection in the workers, and no interpreter shutdown | 12.8 of 100 core-s were collections |
+| The list in the order of need, beside the command: the preparation starts when its kernels are ready, and those of releases compile during the run | The command's first 7 s overlap, and a `match` without labels does not wait for 8 core-s. It needs no second list |
+| Rarer collections in every command, and none at its exit | A later call takes 6.9 to 8.2 instead of 8.1 to 10.6 s |
+| No machine code for numba's own helpers and inlined functions, by patching its code library | None: 84 against 81 core-s. Dropped |
+
+`fedmatch match` on `teaseq` with an empty `NUMBA_CACHE_DIR`, on four cores at a load of 25 to 50 on 32, alternately: **25.2, 25.1, 24.4 and 24.3 s** and about 91 core-s, against 32.5, 37.5, 35.7 and 32.4 s at 43c599e4.
+That is at the target, without a margin; it was not measured on an idle machine, or with labels. All four cores are busy for nine tenths of the time, so a further gain needs less compilation.
+The link test has 13 core-s, because each of its five levels of calls optimises the lower ones again.

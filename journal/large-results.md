@@ -92,3 +92,85 @@ for each GB) and a loop in place of `sendfile` (0.44 instead of 0.51) would gain
 
 A stored result is decoded and encoded again in blocks, which takes 0.2 s; its two copies and their checksums take the rest. Renumbering the levels
 within each segment would take about a fifth of that, but a segment ends where its 257th level appears, so its bounds would still depend on the erased cells.
+
+## Before the page cache was bypassed
+
+At 43c599e4, as core-seconds and GiB. The rows with a target were measured once, on four cores of a busy machine. The other rows have not been measured since.
+
+| Command | 3 million cells | 30 million | Target |
+|---|---|---|---|
+| `site prepare` on 6 threads, without its import (`benchmarks.prepare protein:3e7 --threads 6`) | 46 / 1.2 | 326 / 1.5 | 250 |
+| That import | 9 | 82 | |
+| Sending labels, with the serving site | 1.8 to 1.9 / 0.7 | 3.1 / 1.0 | 5 |
+| Export with a label, h5ad | 5.6 to 6.3 / 0.5 | 36 / 0.7 | 20 |
+| The same as Parquet; as CSV; with 10 genes | | 41 / 0.7; 49 / 0.6; 60 / 0.7 | |
+| Export of an atlas with one partner | | 72 / 0.8 | |
+| `annotate` of 10,000 cells from a file; from the site | | 21 / 0.4; 14 / 0.7 | |
+| Site report | 6.1 to 6.4 / 0.7 | 15.6 / 1.0 | 15 |
+| A run; one with a filter | 0.5 to 0.6 / 0.3 | 1.7 / 0.5; 3.1 / 1.0 | |
+| `check`; `backup`; `restore` | | 3.6; 13; 26 / 0.3 | |
+| Withdrawal, without the successor and the runs | 3.1 to 3.6 / 0.4 | 14.7 / 0.5 | 10 |
+| Each stored run in a withdrawal | 0.04 to 0.05 | 0.29 | 0.2 |
+
+An RNA site was prepared with up to 10 million cells, in 1.7 GiB, and the other commands were measured up to 4 million. Sending 10 genes took 0.9 GiB at 1.5 and at 4 million.
+A CSV export of 100 million cells, made by repeating a smaller dataset, took 0.9 GiB. With `--match`, on 3.5 million protein and 2.5
+million RNA cells, `fedmatch match` took 1.4 GiB. `fedmatch.match` on 4.5 million cells reserved 2.8 GiB with its objects and results, under a limit of 4.
+
+For 3 million cells, each of a site's two disks holds 0.52 GiB of dataset, and 0.13 GiB of imported protein cells or 0.96 GiB of RNA cells.
+
+## The page cache, the names' heap and the collector
+
+The profile that looked flat had three causes that were spread over many functions.
+
+**Filling the page cache** costs 0.4 core-s for each GB if the virtual machine has used that memory before, and 3 if not. A write with `O_DIRECT` costs 0.09, and a
+read 0.07 instead of 0.4. A file that is flushed anyway gains nothing from the cache, so `storage/direct.py` now writes a redacted dataset, every mirror copy and an h5ad export.
+Files under 4 MiB, and file systems that refuse the flag, use the cache. Both redacted copies are written from one buffer, and their verification reads the disks.
+Before, it read the pages that had just been written. That costs wall time: 25 to 30 s instead of 19.
+
+**I built the heap writer** that is rejected above, because no other change could remove the names' cost (`experiments/hdf5_strings.py`). The collections are datasets of a group that no path
+reaches, and the references go through `write_direct_chunk`. h5py read, edited and copied the result. **It was rejected again:** users' files must be written by the library, and not by a second implementation of its format.
+Alternately on 6 million cells, an export took 7.7, 6.6, 7.3 and 8.3 core-s without it, 6.0, 7.9, 6.1 and 5.6 with it, and 10.0 to 11.7 at 43c599e4.
+
+| Change, for 6 million cells on a busy machine | Core-s before | After |
+|---|---|---|
+| The heap from Arrow's `binary_join_element_wise`; from a kernel | 2.1 | 0.8; 0.25 |
+| A scattering kernel in place of `take`, with reads that fit into the L2 cache | 1.05 | 0.56 |
+| Collections after 20,000 allocations and none at the exit, with a serving site's allocator: export; report | 14.0; 10.7 | 8.4; 7.0 |
+| Direct writes alone | 8.4 | 9.5 |
+| Direct reads for the output's digest too, with the scattering kernel | 9.5 | 7.4 |
+
+Direct writes alone were a loss, because the digest that marks an export then read the file back into the cache. A gathering kernel was no faster than `take`. Three smaller changes were not
+timed alone: the norms are applied inside the embedding's kernel, hashes read the buffer of the direct read, and the report tests a bitmap before it looks up a drawn cell's position.
+An export of 6 million cells has the same names, columns and matrices as before.
+
+| 30 million cells, core-s | 43c599e4, once on three cores | Now, on one core | Target |
+|---|---|---|---|
+| Send labels | 3.3 | 4.2, 3.2, 3.9 | 5 |
+| Export with a label, h5ad, with the heap writer | 50.7 | 27.0, 26.6, 28.0 | 20, missed |
+| Site report | 16.9 | 10.8, 13.9, 11.5 | 15 |
+| Withdraw, without its four runs | 16.0 | 13.2, 12.8, 12.9 | 10, missed |
+| Each stored run | 0.31 | 0.23, 0.21, 0.33 | 0.2, missed |
+
+The final export was not run on 30 million cells. Five times the difference of the medians at 6 million adds 7 core-s, which gives **about 34**.
+The load average was 90 for the first column and 30 to 55 for the second, on 32 cores, so the columns overstate the gain. Directly after the first column, an intermediate version took 27.7 for the export and 15.8 for the report.
+At a load of 20, the export took 24.3. The first labels after a preparation took 7.8 once; I suspect the first read of the uncached mirror.
+
+**What binds.** The export has 7 to 10 s in HDF5's heap of names, 7 in its temporary file, 5 in the embedding and the label score, whose arithmetic is part of the format, about 4 in writing and hashing 6.6 GB, 3 in
+the two scatters, 2.5 in verified reads and 2.5 in the start. Only a dataset with its components in input order would remove the file and the scatters.
+The withdrawal has 39% in the kernel, mostly for three cached reads of the source and for the direct transfers, 23% in Python and its imports, and 8% in XXH3. Sharing one index between the
+check for a lost dataset and the redaction would save about 1 s. A stored result is still decoded and encoded again.
+
+## 100 million cells
+
+`benchmarks.cells --cells 100000000 --memory-gib 4 --runs 2 --operations --keep-donors` at 43c599e4, once, on four cores at a load of over 100. The export went to a file system in memory.
+
+| Step | Core-s | Wall s | GiB |
+|---|---|---|---|
+| Generate and prepare both sites | 1,750 | 1,092 | 2.39 |
+| A run | 8.7 | 7.9 | 0.87 |
+| Send labels | 15.6 | 13.7 | 1.79 |
+| Export with a label, 21.9 GB | 177 | 154 | 0.95 |
+| The same at 259ccc82, with the heap writer | 123 | 98 | 1.52 |
+| Site report | 42 | 32 | 2.02 |
+
+The site took 43 GB with its mirror. The disk had no room for a withdrawal, and the matching was not scored.

@@ -70,3 +70,45 @@ The entries are the sample minus every cell with the landmarks of 0.4.0, as mean
 |---|---|---|---|---|
 | `rare`, protein | +0.004 ± 0.005 | +0.011 ± 0.005 | +0.046 ± 0.020 (0.35 against 0.30) | +0.050 ± 0.020 |
 | `rare`, RNA | -0.003 ± 0.001 | +0.004 ± 0.003 | +0.028 ± 0.014 (0.34 against 0.32) | +0.023 ± 0.010 |
+| `balanced`, protein | -0.005 ± 0.003 | -0.002 ± 0.001 | | |
+| `balanced`, RNA | +0.003 ± 0.002 | -0.006 ± 0.007 | | |
+
+Rare types are not worse; the gain is probably that of the outliers' landmarks. The 0.03 appeared again in one of the ten cohorts from RNA (-0.033, while its accuracy rose by 0.007), and the other nine lie
+between -0.005 and +0.013. That is the size of one small type that changes its partner, but I did not identify the type. No rule was changed.
+
+An earlier comparison covers other cohorts. The sample changes the accuracy as follows, from protein to RNA / from RNA to protein, against a preparation of every cell under the default floor
+(`python -m journal.experiments.sampled_accuracy DIR --cells 2000000`). A site of 30 million cells has the same sample, and 96% of its cells are outside it.
+Single cohorts differ by up to 0.03, because a whole subtype can change its partner.
+
+| Cohorts of 2 million cells | All cells | Cells outside the sample |
+|---|---|---|
+| 4 of `balanced` | -0.003 / +0.001 | -0.003 / 0.000 |
+| 3 with 200 donors | +0.005 / -0.001 | +0.005 / -0.001 |
+| 3 of `tumour` | +0.008 / +0.017 | +0.011 / +0.010 |
+
+## The final measurements
+
+No prepared byte changed for these. Every command now collects garbage less often, and the mirror's copy bypasses the page cache ([large-results.md](large-results.md)).
+`benchmarks.prepare --threads 1 --repeats 3 --python NEW OLD`, with the import, at a load of about 100 on 32 cores:
+
+| 3 million cells, core-s | Now | 0.4.0 | Ratio of the means | GiB, now and 0.4.0 |
+|---|---|---|---|---|
+| Protein | 41, 43, 47 | 84, 79, 78 | 0.55, missed | 1.1, 1.4 |
+| Protein with local cells (`tumour`) | 61, 65, 64 | 133, 128, 130 | 0.48 | 1.3, 2.1 |
+| RNA with 5,000 genes | 111, 97, 90 | 137, 127, 138 | 0.74, missed | 1.5, 2.1 |
+
+| Cells and threads | Core-s with the import | Of that, the import | Wall s | GiB |
+|---|---|---|---|---|
+| 30 million protein, one thread; three runs side by side | 241, 227, 240 | 70, 56, 65 | 264, 254, 263 | 1.36 |
+| 30 million protein, six threads | 421 | 90 | 201 | 1.49 |
+| 24 million RNA, six threads | 1,051 | 310 | 605 | 1.93 |
+
+**The target of 250 core-s is met on one thread, with 170 to 175.** The earlier 326 came from the threads: six nearly double the CPU time and save a quarter of the wall time. I suspect the GIL, because the
+searches make about 100,000 short BLAS calls for 6 million cells, but did not trace it. Ten times the cells take 5.4 times the CPU time.
+
+30 million RNA cells need 98 GB of disk, and 24 million were the most that fitted. Scaled to 30 million, they would take about 925 core-s without the import on six threads, against the
+target of 750. One thread was not measured.
+
+**What binds at 3 million cells** is the work that 0.4.0 did not have, and the sample of 1.2 million cells, which costs the same at any size. The import is a fifth of the protein time and 30% of the RNA time.
+For RNA, no function has over 7%: the sparse products have 9%, packing and unpacking 11%, and zstd 7%. For protein, the searches' products have 11% and run at about 65 GFLOP/s.
+Packing one donor's rows out of a block of 12 MB takes 6.4 instead of 2.6 ns a value; packing first and splitting afterwards would save about 3%, and was not built.

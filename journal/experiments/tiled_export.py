@@ -60,9 +60,7 @@ def write_tiles(result, factor, directory):
     checksums = dict(dataset.checksums)
     for name, (length, blocks) in arrays.items():
         array = getattr(dataset, name)
-        checksums[name] = write_blocks(
-            directory, name, array.dtype, (length, *array.shape[1:]), blocks, has_digest=False
-        )
+        checksums[name] = write_blocks(directory, name, array.dtype, (length, *array.shape[1:]), blocks).split()[-1]
     write_edited_manifest(dataset, directory, checksums=checksums, empty_cell_count=dataset.empty_cell_count * factor)
     numbers, codes = SegmentReader(result.arrays).read_cells(slice(0, dataset.cell_count))
     tiled = result.arrays | encode_segments(numbers.astype(np.uint16).repeat(factor), codes.repeat(factor))
