@@ -65,15 +65,18 @@ thousandths. The first six rows are of four biologies and seeds, the last five o
 | Unmatched only if both deficits exceed the limit | 0 | 0.52 / 0.70 | +3 / +1 | 0 / +7 |
 | The larger deficit if both exceed it, and otherwise none | 0 | 0.52 / 0.70 | +6 / +3 | 0 / +7 |
 | As before, and unmatched if both exceed it | 0 | 0.59 / 0.80 | -4 / -4 | 0 / 0 |
-| **The larger deficit if the embedding's exceeds it** | 0 | 0.59 / 0.80 | -1 / -2 | 0 / 0 |
+| The larger deficit if the embedding's exceeds it | 0 | 0.59 / 0.80 | -1 / -2 | 0 / 0 |
 
-**Choice.** The last rule only unmatches more, and no real dataset loses accuracy. Of the 1,853 runs with missing lineages, traces and
+**None was kept.** The last rule is the best. It only unmatches more, and no real dataset loses accuracy. Of the 1,853 runs with missing lineages, traces and
 dim markers, it changes 17 and refuses none. It finds 25% of the site-only protein cells of `cytof_blood` instead of 1%, and nothing more on the other real
 datasets or in the parts `held-out` and `independent`, which took no part in the choice. Requiring both deficits would return 0.044 to the RNA of `mimitou` and 0.013 to that of
 `teaseq`, but would match more site-only cells, and a wrong match is worse than none.
 
-**Left.** This removes the dependence on the seed in one case, and not the limit. On real data the compositions differ so much that a
-missing subtype does not stand out. Over three seeds, before the change:
+It was merged, and then removed again. It is one more heuristic, chosen from eleven on the test's own biology: on six new biologies, the unmatched share
+still depended on the seed in three (0.00 to 0.59 in the worst), and exceeded 0.7 in one.
+
+**Left.** On real data the compositions differ so much that a
+missing subtype does not stand out. Over three seeds:
 
 | Site-only cells | Share of the site | Matched | Median `match_score`; of right matches |
 |---|---|---|---|
@@ -83,5 +86,5 @@ missing subtype does not stand out. Over three seeds, before the change:
 | `mibi_breast`, RNA: plasmablasts | 6% | 100% | 0.87; 0.87 |
 | `mibi_dcis`, protein: mast cells and neutrophils | 2% | 98% | 0.78; 0.87 |
 
-The score ranks right matches above them with an AUROC of 0.59 to 0.90, so it is no safe filter. The expected failure is now the basophils' case.
+The score ranks right matches above them with an AUROC of 0.59 to 0.90, so it is no safe filter. The basophils' case is a second expected failure.
 A user who has labels can exclude such a type with a filter.

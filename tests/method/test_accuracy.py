@@ -53,6 +53,7 @@ def test_site_only_cells_stay_unmatched_on_average(unmatched_shares):
     assert shared.max() < 0.05
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with some seeds, a third of them have enough support")
 def test_site_only_cells_stay_unmatched_with_every_seed(unmatched_shares):
     assert unmatched_shares[0].min() > 0.7
 

@@ -162,22 +162,11 @@ def _measure_subtype_deficit(own: Populations, partner: Populations, agreement: 
 
     A missing subtype resembles its relatives, but no cell of the partner prefers it. That is evidence only if the two
     compositions agree elsewhere, and the looser the joint embedding is, the larger is the error of their fit.
-
-    The early rounds pair such a subtype with its relatives, so the embedding understates its deficit by an amount that
-    depends on the seed. Beyond `max_subtype_deficit`, that of the unfitted signatures counts if it is larger.
     """
+    log_ratios, typical = _fit_composition(own, partner, agreement)
     distance = 1 - compute_mean(transform_rows(own.vectors, partner.vectors.T).max(axis=1))
     error = _DISTANCE_FACTOR * max(distance, _MIN_DISTANCE)
-
-    def compute_deficit(own: Populations, partner: Populations) -> Array:
-        log_ratios, typical = _fit_composition(own, partner, agreement)
-        return -log_ratios / math.sqrt(typical * typical + error * error)
-
-    deficit = compute_deficit(own, partner)
-    if (is_excessive := deficit > METHOD.max_subtype_deficit).any():
-        signature_deficit = compute_deficit(*(side._replace(vectors=side.signatures) for side in (own, partner)))
-        return np.where(is_excessive, np.maximum(deficit, signature_deficit), deficit)
-    return deficit
+    return -log_ratios / math.sqrt(typical * typical + error * error)
 
 
 def estimate_support(
