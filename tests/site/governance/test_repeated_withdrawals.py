@@ -118,6 +118,22 @@ def test_dataset_whose_donors_were_assigned_after_the_backup_exports_nothing_unt
     assert len(remaining_names) == sum(REMAINING_COUNTS)
 
 
+def test_lost_assignment_is_not_replaced_by_another_column_or_a_dataset_without_donors(site, cohort):
+    cohort.obs["sample"] = rename_donors(cohort).obs["donor"]
+    site.prepare_cells("blood", cohort, donor_column=None)
+    backup = copy_site(site)
+    site.withdraw_donor("blood", "P1", donor_column="donor")
+    apply_keys(site, restore_site(site, backup))
+    for name in ("blood", "copy"):
+        with pytest.raises(InputError, match="the original --donor-column"):
+            site.prepare_source(name, site.directory / "blood.h5ad", donor_column=None, min_metacell_size=12)
+    with pytest.raises(InputError, match="the original --donor-column"):
+        site.run_command("donors", "assign", "blood", "--donor-column", "sample")
+    site.run_command("donors", "assign", "blood", "--donor-column", "donor")
+    assert site.count_cells("blood") == REMAINING_COUNTS
+    site.prepare_cells("other", create_other_cohort(), donor_column=None, unrelated_names=["blood"])
+
+
 def test_keys_reveal_no_id_and_differ_between_sites(site, cohort, tmp_path):
     keys = []
     for item in site, type(site)(tmp_path / "other"):

@@ -31,7 +31,7 @@ from fedmatch.site.donors.records import (
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.donors.tokens import compute_donor_token, select_reported_ids
 from fedmatch.site.storage.catalog import Registration
-from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.datasets import list_stored_directories, open_dataset
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import write_tombstone
 
@@ -185,12 +185,25 @@ class DonorAdmission:
         donors = {value: self._source_donors[value] for value in values}
         return self._create_attribution(open_dataset(self._layout, rows.digest), donors)
 
+    def _check_reported_keys(self, attributions: Collection[Attribution]) -> None:
+        """Refuse what would bring back a withdrawn donor of a dataset whose donors a restore has lost."""
+        stored, tokens = self._stored, {item.digest: {d.token for d in item.donors.values()} for item in attributions}
+        digests = stored.unattributed_digests and stored.unattributed_digests & {*list_stored_directories(self._layout)}
+        keys = [key for key in stored.reported_keys if key.dataset_digest in digests & tokens.keys()]
+        if digests and (not attributions or any(key.token not in tokens[key.dataset_digest] for key in keys)):
+            raise InputError(
+                "a donor was withdrawn after the site's backup, from a dataset whose donors the site lacks; repeat "
+                "`fedmatch site donors assign` for it with the original --donor-column, or remove that dataset"
+            )
+
     def commit(self, dataset: PreparedDataset, manifest: Manifest, get_partition_indices: Callable[[], Array]) -> None:
         """Attribute the cells of `dataset`. Call it with `lock_withdrawals` held, before writing its registration."""
         if manifest.donor_column is None:
+            self._check_reported_keys(())
             return
         donors, row_donors = self._attribution.donors, list(self._assigned_rows)
         attributions = [*map(self._create_assignment, row_donors), self._create_attribution(dataset, donors)]
+        self._check_reported_keys(attributions)
         if attributions[-1] == self._registry.attributions.get((self._name, dataset.digest)):
             attributions.pop()
         elif len({donor.person_key for donor in donors.values()}) < len(donors):
