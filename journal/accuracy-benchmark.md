@@ -81,7 +81,8 @@ The *reference* has the figures of this release, in `benchmarks/accuracy/referen
 | `atlas`: a gain of 0.05 over the mean partner; 5% false alarms | 0.035; 8% |
 
 Against the reference from before the last speed changes, `real` also missed by 0.014 in `mibi_dcis`, which is the seeds' variation, and the second generator
-by 0.014 in macro recall, which is [a real loss](speed-candidates.md#a-loss-that-the-release-check-found). The reference was then replaced.
+by 0.014 in macro recall, which is [a real loss](speed-candidates.md#a-loss-that-the-release-check-found). The part `tuning` missed by 0.011 in `unequal`, which was not traced.
+The reference was then replaced.
 
 | `floor` with a third of the RNA: no floor → default policy | `mibi_breast` | `mibi_dcis` |
 |---|---|---|
