@@ -151,7 +151,7 @@ An export of 6 million cells has the same names, columns and matrices as before.
 | Withdraw, without its four runs | 16.0 | 13.2, 12.8, 12.9 | 10, missed |
 | Each stored run | 0.31 | 0.23, 0.21, 0.33 | 0.2, missed |
 
-The final export was not run on 30 million cells. Five times the difference of the medians at 6 million adds 7 core-s, which gives **about 34**.
+The final export, without the heap writer, took 36.6 core-s directly after the preparation. Alternately with 43c599e4 it then took **29.7 and 26.5**, against 37.5 and 38.6.
 The load average was 90 for the first column and 30 to 55 for the second, on 32 cores, so the columns overstate the gain. Directly after the first column, an intermediate version took 27.7 for the export and 15.8 for the report.
 At a load of 20, the export took 24.3. The first labels after a preparation took 7.8 once; I suspect the first read of the uncached mirror.
 
