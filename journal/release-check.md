@@ -2,6 +2,34 @@
 
 A model that wrote none of the product's code ran these. [Another entry](promises.md) has the promises and their checks.
 
+## The fault check
+
+Each seed was new, and ran once.
+
+| Commit | Seed | Cores, shared with other checks | Minutes | Runs | Atlases | Faults | Of those in mid-round | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 43c599e4 | 1409 | 8 | 57 | 3,163 | 6 | 532 | 438 | 0 |
+| 3d251e55, with the added checks of atlases | 1523 | 14 | 37 | 4,825 | 9 | 532 | 459 | 0 |
+
+With seed 1523, 4,380 runs succeeded and 8,167 exports were compared at the end. It had 37 confirmed withdrawals, 26 restores, 29 changes of
+servers and 38 faults of remote workers. 47 exports were refused for a loss that [the checks accept](faults-catalogue.md#checks). The atlases
+are few, because their 37 faults overlap and each needs all its sites. The simulator has 680.
+
+## The simulators and the upgrades
+
+These ran at 3d251e55 beside seed 1523. All had also passed at e460f45a.
+
+| Check | Size | Result |
+|---|---|---|
+| `tests.simulator` | 5,000 seeds, 6,014 runs | No violation |
+| `tests.simulator.cluster` | 400 random seeds, and 100 each with `--directed`, `--progress` and `--atlases` | No violation |
+| The archives of all four releases, the migrations and the tests of mixed releases | 170 tests | 169 passed, and one is an expected failure |
+| `make rolling-upgrade` from 0.4.0 | Four orders, 313 runs | Passed. 216 runs succeeded, none of which was lost, and the others said to submit them again |
+
+The cluster simulator repeats a seed exactly only with a fixed `PYTHONHASHSEED`. With another value, 20 seeds had 387 submits instead of 383.
+
+Two changes of the code followed 3d251e55: a simpler estimate in the method, and the refusal that is described below. The archives and the migrations passed again after them.
+
 ## The scripts of earlier bugs
 
 151 scripts each reproduce a bug of 0.3.0 or 0.4.0 through the commands. They ran at 43c599e4, on 8 cores beside the fault check.
@@ -37,3 +65,7 @@ the notice of the withdrawal itself. The fault check prepares every dataset with
 | **Block a dataset that a reported key names and no attribution covers** | Only that dataset is refused. Repeating `site donors assign` erases the cells and ends the block |
 
 The first option was rejected from the code, and not built.
+
+That fix was incomplete. A review found that the restored site could still prepare the same cells without donors, or end the block by assigning another
+column, and both brought the donor back. While such a dataset is stored, an import is now refused if it has no donors, or if it assigns donors to that dataset
+that do not include the withdrawn one.
