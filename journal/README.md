@@ -163,6 +163,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 - [The server's work for a run](speed-relay.md)
 - [Fewer round trips, and the server's work again](speed-messages.md)
 - [The burst's critical path: the server's event loop](burst-server.md)
+- [The start and the end of a burst](burst-idle-cores.md)
 - [The burst and a single run on 32 cores](speed-32-cores.md)
 - [The kernel cache](kernel-cache.md)
 - [The first `match` after installing](first-compilation.md)
@@ -173,6 +174,8 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 - [The burst of version 2 against version 1](speed-version-2.md)
 - [The burst of version 3 against version 2](speed-version-3.md)
 - [What the fixes of 0.4.0 cost in the burst](speed-version-4.md)
+- [The burst of 0.5.0 against 0.4.0, and its roofline](speed-version-5.md)
+- [Timings of single operations](single-operations.md)
 
 ## Many machines
 

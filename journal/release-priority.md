@@ -46,7 +46,7 @@ A job that nobody has polled for 30 s loses its turn, so the longer queue does n
 ## At full size
 
 With 14 sites, one server and an idle 32-core machine, the one trial gave a p95 of 3.69 s against 2.42: 1.52 times, where the target is 1.5. The next
-undisturbed burst took 2.79 s. The slowest status took 0.8 s.
+undisturbed burst took 2.79 s. The slowest status took 0.8 s. [Later trials](burst-idle-cores.md#wrong-guesses) gave 1.1 to 1.2 times.
 
 What remains comes before the gate: each release opens a connection and asks for its run's status. On the six cores, 120 of these took 1.0 core-s at
 the server, two thirds of it in TLS handshakes, and one server's loop already bounds the burst. Limiting a client's handshakes was not built, because it would

@@ -1,6 +1,6 @@
 # Where the burst's time goes
 
-On draws that took no part in tuning, the burst's p95 is 2.4 s, which is [0.29 to 0.42 of 0.4.0's](#against-040).
+[The release's final comparison](speed-version-5.md) came after this entry. Here, on draws that took no part in tuning, the burst's p95 is 2.4 s, which is [0.29 to 0.42 of 0.4.0's](#against-040).
 The profiled burst takes 1.6 times its lower bound of 1.5 s. Before this release's speed work it took 2.7 times a bound of 2.9 s.
 **The total CPU time binds, and after it the last runs' final solve.** The single server [no longer does](burst-server.md).
 
