@@ -53,7 +53,7 @@ With four and 32 clients it gave 862, at 0.057 core-s in the site process and 0.
 | 1.3 core-s a run | **Missed:** 1.36, 1.32 and 1.30 | The int8 products of the final solve and the cells' choice. The rest of both profiles is flat |
 | One run over the slow link in 1.4 s | Just met: 1.40 and 1.34 | 16 round trips are 0.64 s |
 | Slow flushes raise the p95 at most 1.5 times | Met: 1.31 and 1.21 | |
-| So does each of four faults, with every status in 1 s | Met: at most 1.42 and 0.55 s | On the overloaded host, three statuses of the slow server's trials exceeded 1 s |
+| So does each of four faults, with every status in 1 s | Met: at most 1.42 and 0.55 s | On the overloaded host, the slowest status exceeded 1 s in three of six bursts with a faulty server |
 | A loss of mean accuracy of at most 0.002 | **At the limit:** 0.003 and 0.001, from means rounded to three digits | Not traced. The reference is 0.4.0, so this includes every change of the preparation and the method |
 | Four workers give three times the rate, and 300 runs a minute | Met: 3.8 times and 862 | |
 | The site process keeps 15% of the work | **Missed:** 22% | It alone stores and sends: 15 group commits, 13 calls and 6 MB from the workers in each run. [Its profile](burst-idle-cores.md#the-sites-main-process) is flat |
