@@ -10,6 +10,7 @@ Each seed was new, and ran once.
 |---|---|---|---|---|---|---|---|---|
 | 43c599e4 | 1409 | 8 | 57 | 3,163 | 6 | 532 | 438 | 0 |
 | 3d251e55, with the added checks of atlases | 1523 | 14 | 37 | 4,825 | 9 | 532 | 459 | 0 |
+| d31a6c4a, the last change of the code | 1601 | 12 | 37 | 4,333 | 10 | 532 | 455 | 0 |
 
 With seed 1523, 4,380 runs succeeded and 8,167 exports were compared at the end. It had 37 confirmed withdrawals, 26 restores, 29 changes of
 servers and 38 faults of remote workers. 47 exports were refused for a loss that [the checks accept](faults-catalogue.md#checks). The atlases

@@ -1,10 +1,10 @@
 # The burst of 0.5.0 against 0.4.0, and its roofline
 
 Commit 3d251e55 and 0.4.0 (4aa17ec) alternated three times on one virtual machine with 32 Zen 3 vCPUs. Each prepared its own 14 full-size sites. Seeds 734 and 769
-took no part in tuning. No check failed. The later a008c7f7 removes one estimate from the support of populations, and was not measured.
+took no part in tuning. No check failed. The later a008c7f7 removes one estimate from the support of populations, and is part of the repetition below.
 
 **The host was overloaded from the middle of the first repeat of 0.5.0 to the middle of its third.** The vCPUs waited 15, 896 and 257 s for it in the repeats of 0.4.0, and 1,288, 823 and 52 s in those of 0.5.0, which also
-held the trials with faults. † marks the figures of that period, in which equal work took twice the CPU time. So only the first repeat compares the releases on a quiet host. The comparison was not repeated;
+held the trials with faults. † marks the figures of that period, in which equal work took twice the CPU time. So only the first repeat compares the releases on a quiet host. The bursts were [repeated](#the-bursts-again-on-a-quiet-host), and
 [the previous one](where-the-time-goes.md#against-040) has three quiet repeats, without [the last three changes](burst-idle-cores.md).
 
 ```sh
@@ -43,6 +43,17 @@ held the trials with faults. † marks the figures of that period, in which equa
 
 `make bench-site ARGS="--workers N --warm-up 6 --duration 16 --seed 1"` ran once each, on the quiet host. Without workers and with 8 clients it gave 229 runs a minute at 0.261 core-s a run.
 With four and 32 clients it gave 862, at 0.057 core-s in the site process and 0.216 in the workers.
+
+## The bursts again, on a quiet host
+
+f2f34e29 and 0.4.0 alternated three times on another such machine, whose vCPUs waited at most 4.4 s in a repeat. No check failed, and the accuracies were those above.
+
+| Measure | 0.4.0 | 0.5.0 | Ratio of the medians |
+|---|---|---|---|
+| p95, seed 734, s | 5.08, 5.58, 5.65 | 2.23, 2.48, 2.33 | 0.42 |
+| p95, seed 769, s | 7.39, 7.32, 7.66 | 2.32, 2.17, 2.38 | 0.31 |
+| One run alone, mean of both seeds, s | 1.07, 0.99, 1.06 | 0.56, 0.61, 0.60 | 0.56 |
+| Core-s a run, mean of both seeds | 2.61, 2.67, 2.72 | 1.32, 1.34, 1.35 | 0.50 |
 
 ## The targets, and what binds
 
