@@ -212,7 +212,8 @@ class Injector:
             future = executor.submit(_SINGLE_NODE_FAULTS[kind][0], self._create_fault(kind, generator, node))
             self._add_fault(kind, [node], future)
             wait_until(lambda: future.done() or not _is_running(process))
-            self._writer.write_event("held-message", target=node.name, role=role, start_time=start_time)
+            period = {"start_time": start_time, "end_time": time.time()}  # The `time` of an event is rounded.
+            self._writer.write_event("held-message", target=node.name, role=role, **period)
 
     def _list_targets(self, kind, role):
         nodes = self._cluster.list_nodes(role)

@@ -17,4 +17,4 @@ def test_promises_hold_under_faults(tmp_path):
     held_messages = history.list_events("injector", "held-message")
     assert {event["role"] for event in held_messages} == {"site", "server", "shard"}
     for event in held_messages:  # The message was held from before the fault until the target was dead or stopped.
-        assert history.list_faults(event["target"], event["start_time"], event["time"], "^(kill|stop)$")
+        assert history.list_faults(event["target"], event["start_time"], event["end_time"], "^(kill|stop)$")
