@@ -22,5 +22,19 @@ a result but a command. A superseded dataset stayed as well, with 180 bytes a ce
 - Anything at a site that has not caught up: it may lack the atlas, or the run that needs a superseded dataset. A command cannot know
   that, so only a serving site removes, and a dataset only after it has pulled every server.
 
-A site whose clock jumps ahead by more than the period removes its runs early. The records' times come from other machines, so no
-monotonic clock can replace it.
+## Clocks
+
+Release 0.5.0 compared one reading of the site's clock with one of a server's, so either could delete a new result.
+
+| Option | Verdict |
+|---|---|
+| Count the period on the monotonic clock | Rejected. It stands still while the site is down, and its sum would have to be stored and backed up |
+| Skip a pass after the wall clock has stepped | Rejected. It misses a clock that is wrong from the boot on, and a machine that resumes steps rightly |
+| A second time in each delivery of the run's record | Rejected. Every repeated release would be replicated to five nodes, and a server of 0.5.0 drops the field |
+| Two clocks at each end of the period (chosen) | The start is the later of the record's time and the result's modification time. The end is the earlier of the site's time and the servers' median |
+
+A release sets the modification time to the later of the site's and the servers' time, and a redaction keeps it. A site that is
+put back from a snapshot has the snapshot's times, so it misses the repeated and the sent releases that followed. Machines that
+share one wrong source of time count as one clock.
+
+A superseded dataset needs no wall clock: it goes when two consecutive passes have found it superseded.

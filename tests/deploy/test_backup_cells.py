@@ -7,6 +7,7 @@ import pytest
 
 from fedmatch.cli.backup import back_up_node
 from fedmatch.cli.withdraw import confirm_site_withdrawals, withdraw_site_donor
+from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.deploy.diagnosis import diagnose_node
 from fedmatch.errors import InputError
@@ -19,6 +20,7 @@ from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.source_check import detach_source
 from tests.archives.archive import extract_archive
 from tests.archives.exports import assert_same_export
+from tests.site.governance.cohorts import Site, create_cohort
 from tests.site.sites import remove_servers
 
 
@@ -118,3 +120,14 @@ def test_check_fails_while_a_dataset_is_undecided(archive, layout):
     assert get_finding(layout, "persons").detail == "24 registered, of whom 1 have withdrawn"
     finding = get_finding(remove_servers(load_layout(archive.get_node_directory("protein"))), "persons")
     assert not finding.is_ok and "site donors clear rescaled" in finding.detail
+
+
+def test_backup_lists_the_table_that_its_omitted_values_need(tmp_path, caplog):
+    site, cells = Site(tmp_path), create_cohort()
+    cells.obs.pop("donor").rename_axis("cell").to_csv(table_path := tmp_path / "donors.csv")
+    site.prepare_cells("blood", cells, source=SourceOptions(cell_metadata=str(table_path)))
+    manifest = write_backup(site.layout.directory, tmp_path / "site.zip")
+    assert manifest.omitted_sources == [str(tmp_path / "blood.h5ad"), str(table_path)]
+    table_path.unlink()
+    restore_backup(tmp_path / "site.zip", tmp_path / "restored")
+    assert f"{table_path} is missing" in caplog.text

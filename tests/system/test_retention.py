@@ -12,16 +12,21 @@ from tests.system.test_custody import client, cluster, complete_run, first_run, 
 
 __all__ = ["client", "cluster", "first_run", "layout", "sources"]
 SITE_SCRIPT = """
-import sys, time, types
+import sys, types
 from fedmatch.cli.main import main
-from fedmatch.site.daemon import erasures, retention
+from fedmatch.site.daemon import clocks, erasures, retention
 
 erasures._CLEANUP_INTERVAL_SECONDS = retention._FIRST_DELAY_SECONDS = retention._INTERVAL_SECONDS = 0.2
 now = float(sys.argv.pop(1))
-retention.time = types.SimpleNamespace(monotonic=time.monotonic, time=lambda: now)
+clocks.time = types.SimpleNamespace(time=lambda: now)
+set_server_time = clocks.Clocks.set_server_time
+clocks.Clocks.set_server_time = lambda self, server, value: set_server_time(self, server, value and value + 2 * 86_400)
 main()
 """
-"""A script of a site whose retention timer has short intervals, and a clock that stands at the first argument."""
+"""A script of a site whose retention timer has short intervals, and a clock that stands at the first argument.
+
+Its servers' clocks are two days ahead.
+"""
 
 
 def test_expired_run_is_removed_and_a_later_one_stays(cluster, client, layout, first_run):

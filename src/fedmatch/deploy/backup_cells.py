@@ -15,6 +15,7 @@ class CellSelection(NamedTuple):
     omitted_paths: frozenset[str] = frozenset()
     """The paths relative to the data directory and to the mirror."""
     omitted_sources: tuple[str, ...] = ()
+    """Every file that the import of the omitted values requires, also sample sheets and metadata tables."""
     included_cell_count: int = 0
 
 
@@ -26,8 +27,8 @@ def select_cells(layout: SiteLayout, includes_cells: bool) -> CellSelection:
         for batch in version.manifest.batches if version.manifest else ():
             counts = {f"{version.info.name}/{item.values_name}": item.cell_count for item in batch.partitions}
             cell_counts |= {name: count for name, count in counts.items() if name not in omitted_names}
-            if batch.origin.path and batch.origin.interpretation and not omitted_names.isdisjoint(counts):
-                sources.add(batch.origin.path)
+            if not omitted_names.isdisjoint(counts):
+                sources.update(file.path for file in batch.origin.files)
     paths = frozenset(f"{layout.cell_roots[0].name}/{name}" for name in omitted_names)
     return CellSelection(paths, tuple(sorted(sources)), sum(cell_counts.values()))
 

@@ -354,6 +354,8 @@ class Page(Message, frozen=True):
     """From a server: the version of the site's catalog which it holds."""
     typed_records: Annotated[tuple[TypedRecord, ...], msgspec.Meta(max_length=PAGE_RECORD_COUNT)] = ()
     """The typed records, which pass only between servers. A site exchanges its own with `Withdrawals`."""
+    clock_time: float | None = None
+    """From a server: its Unix time. A site removes no expired run by its own clock alone."""
 
 
 class Membership(Message, frozen=True):

@@ -120,6 +120,7 @@ class SiteRegistry:
             pulled_peers=pulled_sites,
             known_sites=catch_up.seen_sites,
             catalog_version=self.catalogs[site].version if site in self.catalogs else 0,
+            clock_time=time.time(),
         )
 
     def get_status(self, site: str) -> messages.SiteStatus | None:

@@ -1,6 +1,7 @@
 """What a restored site concludes from the generations that its lost directories have published."""
 
 import json
+import os
 import shutil
 import time
 from functools import partial
@@ -11,7 +12,9 @@ from fedmatch.checksums import append_checksum
 from fedmatch.errors import InputError
 from fedmatch.protocol.restrictions import RegistrationRemoval, RegistrationSupersession
 from fedmatch.site.commands.prepare import prepare_successor
+from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.restrictions import RestrictionTracker
+from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.governance.removal import remove_dataset
@@ -20,8 +23,10 @@ from fedmatch.site.storage.catalog import (
     create_catalog_store,
     find_registration,
     list_all_registrations,
+    list_catalog_inputs,
     list_registrations,
 )
+from fedmatch.site.storage.cells import create_cell_store
 from fedmatch.site.storage.generations import compute_subject
 from fedmatch.site.storage.layout import load_layout
 from tests.site.governance.cohorts import Site, create_cohort
@@ -111,8 +116,65 @@ def test_removal_covers_the_backup_of_an_earlier_generation_of_its_digest(site, 
     site.raise_floor()
     successor_backup = copy_site(site.layout, tmp_path / "successor")
     remove_dataset(site.layout, site.original.info.digest)
-    assert catch_up(site.backup, read_dataset_restrictions(site.layout))[1] == []
-    assert catch_up(successor_backup, read_dataset_restrictions(site.layout)) == (set(), ["blood"])
+    restrictions = read_dataset_restrictions(site.layout)
+    assert catch_up(successor_backup, restrictions) == (set(), ["blood"])
+    site.layout = site.backup
+    assert catch_up(site.layout, restrictions) == ({"blood"}, ["blood"])
+    site.raise_floor()
+    assert catch_up(site.layout, restrictions) == (set(), ["blood"])
+    assert find_registration(site.layout, "blood").info != site.original.info
+
+
+@pytest.mark.parametrize("keeps_tombstones", [False, True])
+def test_removal_of_the_version_that_is_current_in_a_backup_deletes_no_other(site, tmp_path, keeps_tombstones):
+    second = site.prepare(site.write_source("blood", create_cohort()[60:]))
+    backup, cells = copy_site(site.layout, tmp_path / "second"), site.read_stored_cells("blood")
+    site.prepare(site.write_source("blood", create_cohort()[120:]))
+    remove_dataset(site.layout, second.info.digest)
+    if keeps_tombstones:
+        shutil.copytree(site.layout.directory / "removed-datasets", backup.directory / "removed-datasets")
+    restrictions, site.layout = read_dataset_restrictions(site.layout), backup
+    assert catch_up(backup, restrictions) == ({"blood"}, ["blood", "blood"])
+    complete_erasures(backup)
+    assert site.read_stored_cells("blood") == cells
+    third = site.prepare(site.source)
+    catch_up(backup, restrictions)
+    assert [item.info for item in list_all_registrations(backup)] == [site.original.info, third.info]
+
+
+def test_removal_of_a_withdrawn_version_leaves_the_cells_of_its_lost_successor(site, tmp_path):
+    site.run_command("detach-source", "blood")
+    site.source.unlink()
+    backup = copy_site(site.layout, tmp_path / "detached")
+    site.withdraw_donor("blood", "P1")
+    remove_dataset(site.layout, site.original.info.digest)
+    restrictions, successor = read_dataset_restrictions(site.layout), find_registration(site.layout, "blood")
+    site.layout = backup
+    catch_up(backup, restrictions)
+    complete_erasures(backup)
+    site.withdraw_donor("blood", "P1")
+    catch_up(backup, restrictions)
+    assert [item.info for item in list_all_registrations(backup)] == [successor.info]
+
+
+def test_lost_catalog_costs_no_cells_after_the_removal_of_a_version(site):
+    site.raise_floor()
+    site.run_command("remove-dataset", site.original.info.digest)
+    names = create_cell_store(site.layout).list_names()
+    create_catalog_store(site.layout).delete_file("blood.json")
+    complete_erasures(site.layout)
+    assert create_cell_store(site.layout).list_names() == names != []
+
+
+def test_serving_site_forgets_a_removed_version(site):
+    site.raise_floor()
+    for path in list_catalog_inputs(site.layout):
+        if path.exists():
+            os.utime(path, (0, 0))
+    registry = DatasetRegistry(site.layout, "north", 1)
+    assert registry._catalog_changes.poll_paths() and not registry._catalog_changes.poll_paths()
+    remove_dataset(site.layout, site.original.info.digest)
+    assert registry._catalog_changes.poll_paths()
 
 
 def test_removal_covers_the_backup_of_a_successor_that_a_restore_has_lost(site):

@@ -1,6 +1,7 @@
 """The removal of runs past the policy's retention period, and of superseded datasets without runs."""
 
 import json
+import os
 import time
 from types import SimpleNamespace
 
@@ -12,6 +13,7 @@ from fedmatch.protocol.atlas import AtlasRecord, AtlasRun
 from fedmatch.protocol.messages import Rejected
 from fedmatch.protocol.records import Delivery, OutcomeStage, Signed
 from fedmatch.site.daemon import retention as daemon
+from fedmatch.site.daemon.clocks import Clocks
 from fedmatch.site.export import load_result
 from fedmatch.site.governance import retention
 from fedmatch.site.governance.erasure import complete_erasures
@@ -30,7 +32,21 @@ DAY = 86_400
 @pytest.fixture
 def run_id(site, cohort):
     """The id of a run that ended one second after the Unix epoch."""
-    return store_run(site.layout, "blood", site.prepare_cells("blood", cohort).info.digest)
+    return set_result_time(site, store_run(site.layout, "blood", site.prepare_cells("blood", cohort).info.digest), 1)
+
+
+def set_result_time(site, run_id, seconds):
+    for path in RunStorage(site.layout).result_store.get_paths(run_id):
+        os.utime(path, (seconds, seconds))
+    return run_id
+
+
+def create_catch_up(*server_times):
+    clocks = Clocks()
+    for index, clock_time in enumerate(server_times):
+        clocks.set_server_time(f"server-{index}", clock_time)
+    state = SimpleNamespace(has_pulled_all_servers=True)
+    return SimpleNamespace(find_rejection=lambda: None, state=state, clocks=clocks)
 
 
 def write_policy(site, text):
@@ -86,20 +102,26 @@ def test_run_of_an_atlas_stays_also_if_that_is_damaged(site, run_id):
     assert load_result(site.layout.directory, run_id).n_obs
 
 
-def test_superseded_dataset_goes_once_it_has_no_run(site, run_id):
-    def remove_datasets(seconds):
-        digests = retention.remove_superseded_datasets(site.layout, time.time() + seconds)
+def test_superseded_dataset_goes_at_its_second_pass_without_a_run(site, run_id, monkeypatch):
+    def remove_datasets():
+        digests = list_stored_directories(site.layout).keys()
+        timer.remove_expired_data()
         complete_erasures(site.layout)
-        return digests
+        return digests - list_stored_directories(site.layout).keys()
 
-    for donor in ("P1", "P2"):
-        site.withdraw_donor("blood", donor)
+    monkeypatch.setattr(daemon, "_FIRST_DELAY_SECONDS", 0)
+    monkeypatch.setattr(daemon, "_INTERVAL_SECONDS", 0)
+    timer = daemon.RetentionTimer(site.layout, create_catch_up())
+    with monkeypatch.context() as context:
+        context.setattr(time, "time", lambda read_clock=time.time: read_clock() - DAY)
+        for donor in ("P1", "P2"):
+            site.withdraw_donor("blood", donor)
     first, second, current = (site.get_digest("blood", index) for index in range(3))
-    assert remove_datasets(60) == []
-    assert remove_datasets(DAY) == [second]
+    assert remove_datasets() == set()
+    assert remove_datasets() == {second}
     assert load_result(site.layout.directory, run_id).n_obs == 800
     retention.expire_runs(site.layout, write_policy(site, "retention_days = 1"), 2 * DAY)
-    assert remove_datasets(DAY) == [first]
+    assert remove_datasets() == {first}
     assert list(list_stored_directories(site.layout)) == [current]
     assert not find_registration(site.layout, "blood").predecessors
     assert site.read_stored_cells("blood") == site.read_cells("blood")
@@ -111,7 +133,7 @@ def test_serving_site_removes_nothing_before_it_has_caught_up(site, run_id, monk
         return [record.run_id for record in list_runs(site.layout)]
 
     write_policy(site, "retention_days = 1")
-    catch_up = SimpleNamespace(find_rejection=lambda: None, state=SimpleNamespace(has_pulled_all_servers=True))
+    catch_up = create_catch_up(time.time())
     assert list_run_ids() == [run_id]
     monkeypatch.setattr(daemon, "_FIRST_DELAY_SECONDS", 0)
     catch_up.find_rejection = lambda: Rejected("busy", "it is catching up with its servers")
@@ -122,7 +144,8 @@ def test_serving_site_removes_nothing_before_it_has_caught_up(site, run_id, monk
 
 def test_usage_counts_each_file_once_and_the_expired_runs(site, run_id, capsys):
     store_atlas(site)
-    store_run(site.layout, "other", site.prepare_cells("other", create_other_cohort(), cohort="trial").info.digest)
+    digest = site.prepare_cells("other", create_other_cohort(), cohort="trial").info.digest
+    set_result_time(site, store_run(site.layout, "other", digest), 1)
     write_policy(site, "retention_days = 1")
     capsys.readouterr()
     site.run_command("usage", "--json")
@@ -134,3 +157,25 @@ def test_usage_counts_each_file_once_and_the_expired_runs(site, run_id, capsys):
     assert sum(sum(sizes.values()) for sizes in (node, data, mirror)) == pytest.approx(file_bytes, rel=0.05)
     site.run_command("usage")
     assert "2 run(s): 1 in an atlas, and 1 past" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(
+    ("result_day", "site_day", "server_days", "is_expired"),
+    [
+        (0, 31, [31], True),
+        (0, 31, [31, 31, 1], True),
+        (0, 31, [1], False),
+        (0, 1, [31], False),
+        (0, 31, [31, 1], False),
+        (0, 31, [None], False),
+        (40, 41, [41], False),  # The clock of the server that recorded the run was 40 days behind.
+    ],
+)
+def test_no_single_wrong_clock_expires_a_run(site, run_id, monkeypatch, result_day, site_day, server_days, is_expired):
+    write_policy(site, "retention_days = 30")
+    set_result_time(site, run_id, result_day * DAY)
+    monkeypatch.setattr(daemon, "_FIRST_DELAY_SECONDS", 0)
+    monkeypatch.setattr(time, "time", lambda: site_day * DAY)
+    catch_up = create_catch_up(*(day and day * DAY for day in server_days))
+    daemon.RetentionTimer(site.layout, catch_up).remove_expired_data()
+    assert site.layout.is_run_removed(run_id) == is_expired

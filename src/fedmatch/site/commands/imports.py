@@ -38,7 +38,7 @@ from fedmatch.site.storage.cells import (
 )
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.source_check import has_source, select_needed_files
+from fedmatch.site.storage.source_check import describe_missing_source, has_source, select_needed_files
 from fedmatch.storage.files import lock_file
 
 SelectOmitted = Callable[[CellSource], Collection[str]]
@@ -190,7 +190,7 @@ class Staging(StagingArea):
         """Stage the donors of `batch` again. Only an unchanged partition gets the file names that it had."""
         manifest, origin = get_manifest(version), select_needed_files(batch)
         if origin.path and not has_source(origin):
-            raise InputError(f"their source {origin.path} is missing or detached")
+            raise InputError(f"their {describe_missing_source(origin)}")
         keys = {partition.donor: partition.person_key for partition in batch.partitions}
         with ExitStack() as stack:
             path = self._materialize_source(origin.path or version.source, stack)

@@ -8,6 +8,7 @@ from fedmatch.protocol.placement import Placement
 from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.replication.ledger import Ledger
 from fedmatch.replication.site_state import SiteCatchUp
+from fedmatch.site.daemon.clocks import Clocks
 from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.state.identity import (
     end_restored_state,
@@ -32,7 +33,7 @@ class CatchUp:
     def __init__(
         self, layout: SiteLayout, site: str, ledger: Ledger, members: MembershipStore, restrictions: RestrictionTracker
     ) -> None:
-        self.restrictions = restrictions
+        self.restrictions, self.clocks = restrictions, Clocks()
         self._layout, self._ledger, self._members = layout, ledger, members
         offered_servers = ledger.read_setting("servers", frozenset[str]) or frozenset()
         self._connect_time = time.monotonic()
@@ -74,9 +75,11 @@ class CatchUp:
 
     def note_disconnection(self, server: str) -> None:
         self._connected_servers.discard(server)
+        self.clocks.set_server_time(server, None)
 
     def add_pull(self, server: str, last_page: Page, has_withdrawals: bool) -> None:
         self.state.add_pull(server, last_page, has_withdrawals)
+        self.clocks.set_server_time(server, last_page.clock_time)
         self._accept_unchanged_withdrawals()
 
     def _accept_unchanged_withdrawals(self) -> None:

@@ -22,7 +22,7 @@ from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import Policy, Rules, load_policy
 from fedmatch.site.governance.policy_edits import audit_policy
 from fedmatch.site.migration.blocks import describe_block
-from fedmatch.site.storage.catalog import Registration, create_catalog_store, find_run_registration, list_registrations
+from fedmatch.site.storage.catalog import Registration, find_run_registration, list_catalog_inputs, list_registrations
 from fedmatch.site.storage.datasets import get_unpublished_directory, list_unpublished_digests
 from fedmatch.site.storage.layout import SiteLayout
 
@@ -41,7 +41,7 @@ class DatasetRegistry:
     def __init__(self, layout: SiteLayout, site: str, thread_count: int) -> None:
         self._layout, self._site = layout, site
         self._registrations = list_registrations(layout)
-        self._catalog_changes = ChangeDetector(create_catalog_store(layout).roots)
+        self._catalog_changes = ChangeDetector(list_catalog_inputs(layout))
         self._reload_lock = threading.Lock()
         self._monitor = IntegrityMonitor(layout, self._list_versions, thread_count)
         self._cell_monitor = CellMonitor(layout, self._list_versions, thread_count)
@@ -60,9 +60,7 @@ class DatasetRegistry:
 
     def _follow_catalog(self, on_change: Callable[[], None]) -> None:
         marker_directory = get_unpublished_directory(self._layout)
-        changes = ChangeDetector(
-            [*create_catalog_store(self._layout).roots, self._layout.policy_path, marker_directory]
-        )
+        changes = ChangeDetector([*list_catalog_inputs(self._layout), self._layout.policy_path, marker_directory])
         is_policy_audited = False
         while True:
             if changes.poll_paths():

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import threading
+import time
 from collections import OrderedDict
 from collections.abc import Callable
 from functools import partial
@@ -43,9 +44,10 @@ class ReleaseHandler:
         host: SiteHost,
         jobs: JobQueues,
         get_superseded_datasets: Callable[[], frozenset[tuple[str, str]]] = frozenset,
+        read_clock: Callable[[], float] = time.time,
     ) -> None:
         self._layout, self._host, self._jobs = layout, host, jobs
-        self._get_superseded_datasets = get_superseded_datasets
+        self._get_superseded_datasets, self._read_clock = get_superseded_datasets, read_clock
         self._private_keys: OrderedDict[ReleaseRequest, X25519PrivateKey] = OrderedDict()
         """Each decrypts one delivery, so a server cannot replace labels by replaying those from before an edit."""
         self._write_lock = threading.Lock()
@@ -123,6 +125,8 @@ class ReleaseHandler:
         except RejectionError as error:  # The audit entry of a refusal needs the record.
             result = messages.Rejected(error.kind, str(error))
         assert result is not None
+        if isinstance(result, ReleaseContent):
+            await asyncio.to_thread(self._host.storage.renew_result, record.run_id, self._read_clock())
         reply = (
             PlainRelease(signed_release, signed_key, result, job.is_cell_column)
             if isinstance(result, ReleaseContent)
@@ -157,6 +161,7 @@ class ReleaseHandler:
     def _store_release(self, request: ReleaseRequest, record: RunRecord, plaintext: bytes) -> RunRecord:
         content = msgspec.msgpack.decode(plaintext, type=ReleaseContent)
         validate_content(request, content, record)
+        self._host.storage.renew_result(record.run_id, self._read_clock())
         with self._write_lock:
             header = write_release(self._layout, request, content, get_last_received_at(record, request))
         (record,) = self._host.store_records([add_deliveries(record, [header])])

@@ -26,18 +26,18 @@ from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.daemon.changes import ChangeDetector
 from fedmatch.site.governance.policy import Policy, load_policy
 from fedmatch.site.governance.restriction_keys import (
+    create_repeated_removals,
     find_lost_generation,
     read_dataset_removals,
     read_dataset_restrictions,
     read_directory_subject,
-    select_removed_versions,
     sort_directories,
 )
 from fedmatch.site.state.identity import ensure_directory_id, record_directory_user
-from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
+from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.generations import store_reported_generations
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.tombstones import DatasetRemoval, write_run_tombstone, write_tombstone
+from fedmatch.site.storage.tombstones import write_run_tombstone, write_tombstone
 from fedmatch.storage.files import write_file
 
 _LOGGER = logging.getLogger(__name__)
@@ -185,14 +185,17 @@ class RestrictionTracker:
             if isinstance(removal, RunRemoval):
                 write_run_tombstone(self._layout, removal.subject)
         restrictions = self._reported.union(read_dataset_removals(self._layout))  # The catalog may be from a backup.
-        reported = [item.key for item in select_removed_versions(list_all_registrations(self._layout), restrictions)]
-        needed_digests = self.list_needed_digests()
-        needed_names = {key.name for key in reported if key.digest in needed_digests}
-        if removed := tuple(key for key in reported if key.name not in needed_names):
-            write_tombstone(self._layout, DatasetRemoval(removed))
-            with suppress(PolicyError):
-                self._on_dataset_removal()
-        return not needed_names
+        needed_digests, is_complete = self.list_needed_digests(), True
+        for registration in list_registrations(self._layout):
+            removals = create_repeated_removals(registration, restrictions)
+            if any(key.digest in needed_digests for removal in removals for key in removal.registrations):
+                is_complete = False
+            elif removals:
+                for dataset_removal in removals:
+                    write_tombstone(self._layout, dataset_removal)
+                with suppress(PolicyError):
+                    self._on_dataset_removal()
+        return is_complete
 
     def _compare_policy(self, is_caught_up: bool, is_confirmed: bool) -> None:
         subject, own = compute_policy_subject(self._layout), self._policy

@@ -82,7 +82,11 @@ class _Site:
         self._scrubber = Scrubber(list_stores(layout, ledger), self._host.handle_lost_file)
         self._scrubber.restore_missing_copies()
         self._releases = ReleaseHandler(
-            layout, self._host, jobs, lambda: self._catch_up.restrictions.superseded_datasets
+            layout,
+            self._host,
+            jobs,
+            lambda: self._catch_up.restrictions.superseded_datasets,
+            lambda: self._catch_up.clocks.read_upper_bound(),
         )
         self._atlas_sender = AtlasSender(
             layout, self._host, jobs, lambda: self._catch_up.restrictions.superseded_datasets

@@ -48,18 +48,29 @@ def read_dataset_restrictions(layout: SiteLayout) -> set[Restriction]:
     return {*generations, *read_dataset_removals(layout)}
 
 
-def select_removed_versions(
-    versions: Iterable[Registration], restrictions: Collection[Restriction]
-) -> list[Registration]:
+def create_repeated_removals(registration: Registration, restrictions: Collection[Restriction]) -> list[DatasetRemoval]:
+    """Return the tombstones that `restrictions` imply for the name whose current version is `registration`.
+
+    The current version goes only with its whole name; see `list_registrations`.
+    """
+    name, versions = registration.info.name, registration.list_versions()
     removals = sorted((item.subject, item.number) for item in restrictions if isinstance(item, GenerationRemoval))
     min_generations = dict(removals)
 
-    def is_removed(version: Registration) -> bool:
-        subjects = [compute_subject(version.info.name, digest) for digest in (None, version.info.digest)]
-        is_below = any(version.generation < min_generations.get(subject, 0) for subject in subjects)
-        return is_below or RegistrationRemoval(subjects[1], version.generation) in restrictions
+    def is_below(version: Registration, digest: str | None) -> bool:
+        return version.generation < min_generations.get(compute_subject(name, digest), 0)
 
-    return list(filter(is_removed, versions))
+    def is_named(version: Registration) -> bool:
+        return RegistrationRemoval(compute_subject(name, version.info.digest), version.generation) in restrictions
+
+    removed = [
+        item
+        for item in registration.predecessors
+        if is_below(item, None) or is_below(item, item.info.digest) or is_named(item)
+    ]
+    if is_below(registration, None) or (is_named(registration) and len(removed) == len(registration.predecessors)):
+        return [DatasetRemoval(tuple(item.key for item in versions))]
+    return [DatasetRemoval((item.key,), item.generation + 1) for item in removed]
 
 
 def find_lost_generation(registration: Registration, restrictions: Collection[Restriction]) -> Generation | None:

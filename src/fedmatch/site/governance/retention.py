@@ -1,9 +1,8 @@
 """What a site no longer has to keep: runs past the policy's retention period, and superseded datasets without runs."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
-from itertools import pairwise
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.signatures import read_identity
@@ -14,17 +13,17 @@ from fedmatch.site.governance.removal import list_runs, remove_dataset
 from fedmatch.site.storage.atlases import create_atlas_store, list_atlas_parts
 from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.tombstones import write_run_tombstone
 
 _DAY_SECONDS = 86_400
-_SUPERSEDED_SECONDS = 3600.0
-"""A run that was admitted just before its dataset's successor has its record stored long before this has passed."""
 
 
-def _get_last_use(record: RunRecord) -> float:
-    """Return when the run ended, or when one of its sites last received a release."""
+def _read_last_use(storage: RunStorage, record: RunRecord) -> float:
+    """Return when the run ended or had its last release: the later time by its record and by the site's own files."""
     end_time = record.submitted_at + (record.outcome.run_seconds if record.outcome else 0)
-    return max([end_time, *(delivery.received_at for delivery in record.deliveries)])
+    delivery_times = (delivery.received_at for delivery in record.deliveries)
+    return max(end_time, storage.read_use_time(record.run_id), *delivery_times)
 
 
 def list_atlas_run_ids(layout: SiteLayout) -> set[str]:
@@ -44,12 +43,13 @@ def select_expired_runs(layout: SiteLayout, policy: Policy, records: Sequence[Ru
     if not _has_retention_period(policy):
         return []
     site, versions, run_ids = read_identity(layout.directory).name, list_all_registrations(layout), []
+    storage = RunStorage(layout)
     for record in records:
         request, side = record.request, record.request.get_side(site)
         names = [item.info.name for item in versions if item.info.digest == request.spec.get_dataset(side)]
         names = names if names and not request.dataset_names else [request.get_dataset_name(side)]
         days = max(policy.get_rules(name).retention_days for name in names)
-        if record.is_settled and _get_last_use(record) + days * _DAY_SECONDS < now:
+        if record.is_settled and _read_last_use(storage, record) + days * _DAY_SECONDS < now:
             run_ids.append(record.run_id)
     return sorted(set(run_ids) - list_atlas_run_ids(layout)) if run_ids else []
 
@@ -62,17 +62,23 @@ def expire_runs(layout: SiteLayout, policy: Policy, now: float) -> list[str]:
     return run_ids
 
 
-def remove_superseded_datasets(layout: SiteLayout, now: float) -> list[str]:
-    """Write the tombstones of the superseded datasets without a run, and return their digests.
+def list_superseded_versions(layout: SiteLayout) -> set[tuple[str, int]]:
+    """Return the digest and the generation of each. A version that becomes current again gets another generation."""
+    versions = (version for registration in list_registrations(layout) for version in registration.predecessors)
+    return {(version.info.digest, version.generation) for version in versions}
+
+
+def remove_superseded_datasets(layout: SiteLayout, versions: Collection[tuple[str, int]]) -> list[str]:
+    """Write the tombstones of the superseded `versions` without a run, and return their digests.
 
     Call it only if the site has the records of all its runs.
     """
     digests, kept_digests = set[str](), set[str]()
     for registration in list_registrations(layout):
         kept_digests.add(registration.info.digest)
-        for version, successor in pairwise(registration.list_versions()):
-            is_old = successor.registered_at + _SUPERSEDED_SECONDS < now
-            (digests if is_old else kept_digests).add(version.info.digest)
+        for version in registration.predecessors:
+            is_due = (version.info.digest, version.generation) in versions
+            (digests if is_due else kept_digests).add(version.info.digest)
     if digests := digests - kept_digests:
         digests -= {record.request.spec.get_dataset(side) for record in list_runs(layout) for side in SIDES}
     removed_digests = []

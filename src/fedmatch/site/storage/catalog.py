@@ -7,7 +7,7 @@ Whatever concerns a source or a policy is therefore looked up by name and digest
 import json
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -28,7 +28,7 @@ from fedmatch.site.state import kinds
 from fedmatch.site.state.blobs import MirroredStore, create_store
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.shared_values import extract_shared_values, resolve_reference
-from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, read_tombstones
+from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, create_tombstone_store, read_tombstones
 from fedmatch.synthetic.sites import SyntheticSite
 
 CATALOG_FORMAT_VERSION = 4
@@ -182,12 +182,36 @@ def list_removed_keys(layout: SiteLayout) -> set[RegistrationKey]:
     return {key for removal in read_tombstones(layout, DatasetRemoval).values() for key in removal.registrations}
 
 
+def list_removed_names(layout: SiteLayout) -> set[str]:
+    """Return the names that have been removed as a whole. The steward may have prepared them again since."""
+    removals = read_tombstones(layout, DatasetRemoval).values()
+    return {key.name for removal in removals if not removal.is_single_version for key in removal.registrations}
+
+
+def _apply_removals(registration: Registration, removals: Collection[DatasetRemoval]) -> Registration | None:
+    """Return `registration` without its removed predecessors, or None if its whole name has been removed.
+
+    A restored catalog can have a current version that was removed after it had been superseded. It stays until it is
+    superseded again, because its successor needs its cells, and its predecessors need the name.
+    """
+
+    def select_removals(version: Registration) -> list[DatasetRemoval]:
+        key = version.key
+        selected = (item for item in removals if key in item.registrations)
+        return [item for item in selected if not item.is_single_version or version.generation < item.generation]
+
+    predecessors = tuple(item for item in registration.predecessors if not select_removals(item))
+    if any(item.is_whole_name or not (item.generation or predecessors) for item in select_removals(registration)):
+        return None
+    return replace(registration, predecessors=predecessors)
+
+
 def list_removed_registration_names(layout: SiteLayout) -> list[str]:
-    """Return the names whose current dataset has been removed, and whose file `delete_registration` has not deleted."""
-    store, keys = create_catalog_store(layout), list_removed_keys(layout)
-    file_names = sorted({get_registration_path(layout, key.name).name for key in keys})
+    """Return the names that have been removed, and whose file `delete_registration` has not deleted."""
+    store, removals = create_catalog_store(layout), read_tombstones(layout, DatasetRemoval).values()
+    file_names = (get_registration_path(layout, name).name for name in sorted(list_removed_names(layout)))
     registrations = (_read_registration(store, file_name) for file_name in file_names)
-    return [item.info.name for item in registrations if item and item.key in keys]
+    return [item.info.name for item in registrations if item and not _apply_removals(item, removals)]
 
 
 def delete_registration(layout: SiteLayout, name: str) -> None:
@@ -195,13 +219,17 @@ def delete_registration(layout: SiteLayout, name: str) -> None:
     create_catalog_store(layout).delete_file(get_registration_path(layout, name).name)
 
 
+def list_catalog_inputs(layout: SiteLayout) -> list[Path]:
+    """Return the directories on whose entries the result of `list_registrations` depends."""
+    removal_store = create_tombstone_store(layout, DatasetRemoval.directory_name)
+    return [*create_catalog_store(layout).roots, *removal_store.roots]
+
+
 def list_registrations(layout: SiteLayout) -> list[Registration]:
     """Return the current dataset of each name, oldest first, without whatever has been removed."""
-    store, removed_keys, registrations = create_catalog_store(layout), list_removed_keys(layout), []
-    for file_name in store.list_names():
-        if (registration := _read_registration(store, file_name)) and registration.key not in removed_keys:
-            predecessors = tuple(item for item in registration.predecessors if item.key not in removed_keys)
-            registrations.append(replace(registration, predecessors=predecessors))
+    store, removals = create_catalog_store(layout), read_tombstones(layout, DatasetRemoval).values()
+    stored = filter(None, (_read_registration(store, file_name) for file_name in store.list_names()))
+    registrations = filter(None, (_apply_removals(item, removals) for item in stored))
     return sorted(registrations, key=lambda registration: registration.registered_at)
 
 

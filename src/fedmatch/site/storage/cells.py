@@ -19,7 +19,7 @@ from fedmatch.site.storage.catalog import (
     Registration,
     list_all_registrations,
     list_registrations,
-    list_removed_keys,
+    list_removed_names,
     read_registration,
     write_registration,
 )
@@ -108,7 +108,7 @@ def _list_unreferenced_paths(layout: SiteLayout) -> list[Path]:
     except InputError:  # The catalog is damaged, so any file may be needed.
         return []
     registered_names, referenced_names = {item.info.name for item in versions}, list_referenced_names(versions)
-    removed_names, paths = {key.name for key in list_removed_keys(layout)}, list[Path]()
+    removed_names, paths = list_removed_names(layout), list[Path]()
     for directory in (path for root in layout.cell_roots for path in root.glob("*")):
         if directory.name in registered_names:
             paths += (path for path in directory.glob("*") if f"{directory.name}/{path.name}" not in referenced_names)

@@ -12,7 +12,7 @@ from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.cells import list_missing_names
 from fedmatch.site.storage.datasets import get_dataset_directories, list_stored_directories
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.source_check import has_source, select_needed_files
+from fedmatch.site.storage.source_check import describe_missing_source, has_source, select_needed_files
 from fedmatch.storage.files import create_directory, write_file
 
 
@@ -46,8 +46,8 @@ def _find_preparation_obstacle(layout: SiteLayout, registration: Registration) -
     lost_names = set(list_missing_names(layout, registration))
     for batch in registration.manifest.batches:
         is_lost = any(not lost_names.isdisjoint((item.values_name, item.annotations_name)) for item in batch.partitions)
-        if is_lost and batch.origin.path and not has_source(select_needed_files(batch)):
-            return f"so are its imported cells, whose source {batch.origin.path} is missing or detached"
+        if is_lost and batch.origin.path and not has_source(origin := select_needed_files(batch)):
+            return f"so are its imported cells, whose {describe_missing_source(origin)}"
     path = _get_failure_path(layout, registration)
     if path.exists() and path.read_text(errors="replace") == registration.read_source_state().fingerprint:
         return "preparing it again no longer gives the same dataset"

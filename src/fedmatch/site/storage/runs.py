@@ -1,6 +1,7 @@
 """Checkpoints and cell-level results on a site's disk."""
 
 import logging
+import os
 from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -177,7 +178,27 @@ class RunStorage:
         encoded_arrays = redact_cells(status.content.arrays, is_erased)
         may_need_checkpoint = self.read_checkpoint(run_id, status.content.version) is not None  # In format version 1.
         if encoded_arrays != status.content.arrays or status.damaged_paths or may_need_checkpoint:
+            use_time = self.read_use_time(run_id)
             self.write_result(run_id, status.content.version, encoded_arrays)
+            self._write_use_time(run_id, use_time)
+
+    def read_use_time(self, run_id: str) -> float:
+        """Return the modification time of the run's result, which each release advances, or 0 without a result."""
+        times = [0.0]
+        for path in self.result_store.get_paths(run_id):
+            with suppress(FileNotFoundError):
+                times.append(path.stat().st_mtime)
+        return max(times)
+
+    def _write_use_time(self, run_id: str, use_time: float) -> None:
+        for path in self.result_store.get_paths(run_id):
+            with suppress(FileNotFoundError):
+                os.utime(path, (use_time, use_time))
+                sync_path(path)
+
+    def renew_result(self, run_id: str, now: float) -> None:
+        """Durably start the run's retention period again."""
+        self._write_use_time(run_id, max(now, self.read_use_time(run_id)))
 
     def _erase_logged_checkpoints(self, run_id: str) -> None:
         if self.may_be_logged(run_id):

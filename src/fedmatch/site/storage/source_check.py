@@ -58,6 +58,12 @@ def has_source(origin: Origin) -> bool:
     return bool(origin.files and origin.interpretation) and all(map(_is_present, origin.files))
 
 
+def describe_missing_source(origin: Origin) -> str:
+    """Return why `has_source` is false."""
+    missing_paths = [file.path for file in origin.files if not _is_present(file)]
+    return f"source {missing_paths[0]} is missing" if missing_paths else f"source {origin.path} is detached"
+
+
 def select_needed_files(batch: Batch) -> Origin:
     """Return the origin of `batch` without the deleted files that have no stored cell, such as a withdrawn donor's."""
     origin, used_paths = batch.origin, {path for partition in batch.partitions for path in partition.sample_paths}

@@ -43,6 +43,11 @@ class DatasetRemoval(Tombstone, frozen=True):
     is_whole_name: bool = False
     """Whether it covers those of every digest of the name."""
 
+    @property
+    def is_single_version(self) -> bool:
+        """Whether it removes a superseded version. Without a `generation`, only its keys show what it covers."""
+        return bool(self.generation) and not self.is_whole_name
+
 
 _Tombstone = TypeVar("_Tombstone", bound=Tombstone)
 DIRECTORY_NAMES = (
