@@ -19,7 +19,7 @@ from fedmatch.pki.identity import CA_FILE
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.continuity import write_ctime_marker
 
-RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
+RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0")
 
 
 @dataclass(frozen=True)
@@ -46,7 +46,8 @@ class Archive:
     - "tumour" at both sites, with the succeeded run "tumour". The donor floor keeps all 303 RNA cells with the label
       "Tumour" local, while the normal epithelium is shared
     - "biopsies" at the protein site, from which "subject-0" was withdrawn. That covered "coded", a copy in which the
-      person is "code-0", and left "rescaled" undecided, a copy with other values in which the person is "case-0"
+      person is "code-0". In 0.4.0 it left "rescaled" undecided, a copy with other values in which the person is
+      "case-0"; in 0.5.0, sources/map.csv declares the ids of "coded"
     """
 
     directory: Path
@@ -111,6 +112,22 @@ def extract_archive(directory, release="0.1.0"):
     return Archive(
         directory, description["run_ids"], description["versions"], list(map(tuple, description["links"])), release
     )
+
+
+def extract_atlases(directory):
+    """Return a stopped consortium of 0.5.0: protein-1, protein-2, rna-1, rna-2, three servers and a shard.
+
+    Each site publishes "cells", from sources/SITE.h5ad with the donors P1 to P8 and `--exclude consent=no`. rna-1 also
+    has "pooled", a part of those cells in the cohort "trial", where the id A is a pool of P1 and P2. The atlases are:
+
+    - immune: after version 1, protein-1 added P6 to P8 from sources/batch.h5ad, and P1 withdrew at rna-1. Version 2 has
+      those datasets and a label map
+    - removed, cancelled, unfinished: of protein-2 and rna-2
+
+    The run "profiles" of these two sites has both kinds of profiles. expected/ holds the exports, the researcher's map
+    and list, each site's listings, and the backups of protein-1 and rna-1.
+    """
+    return extract_archive(directory, "0.5.0-atlases")
 
 
 def _replace_text(path, old, new):

@@ -6,13 +6,13 @@ import subprocess
 import tarfile
 from pathlib import Path
 
-COMMIT = "4aa17ec"
-"""Release 0.4.0."""
+COMMIT = "c0600fc5"
+"""Release 0.5.0."""
 
 
-def extract_previous_release(directory):
+def extract_previous_release(directory, commit=COMMIT):
     """Write its package to `directory`, and return the environment in which `python -m fedmatch` runs it."""
-    command = ["git", "archive", f"{COMMIT}:src"]
+    command = ["git", "archive", f"{commit}:src"]
     content = subprocess.run(command, cwd=Path(__file__).parents[2], stdout=subprocess.PIPE, check=True).stdout
     with tarfile.open(fileobj=io.BytesIO(content)) as file:
         file.extractall(directory, filter="data")

@@ -1,7 +1,5 @@
 """The steward's commands on the directories of an earlier release, which no current daemon has opened."""
 
-import json
-
 import anndata
 import pandas as pd
 import pytest
@@ -11,7 +9,7 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import export_result, load_result
 from tests.archives.archive import RELEASES, extract_archive
-from tests.archives.exports import assert_same_export
+from tests.archives.exports import assert_same_export, assert_same_listing
 from tests.system.commands import run_command
 
 
@@ -64,16 +62,7 @@ def test_runs_without_a_result_name_the_cause(archive):
         load_result(archive.get_node_directory("protein"), archive.run_ids["paused"])
 
 
-def parse_rows(text):
-    """Omit `submitted_at`, which is in local time, and `problem`, which says that an old dataset is outdated."""
-    rows = json.loads(text) if text.startswith("[") else map(json.loads, text.splitlines())
-    return [{name: value for name, value in row.items() if name not in ("submitted_at", "problem")} for row in rows]
-
-
 @pytest.mark.parametrize("site", SIDES)
 @pytest.mark.parametrize("listing", ["audit", "runs", "datasets"])
 def test_listing_keeps_every_row_and_field(archive, listing, site):
-    expected = parse_rows((archive.directory / "expected" / f"{listing}-{site}.json").read_text())
-    actual = parse_rows(run_command("site", listing, "--directory", archive.get_node_directory(site), "--json").stdout)
-    assert len(actual) >= len(expected) > 0
-    assert [{name: row[name] for name in fields} for row, fields in zip(actual, expected, strict=False)] == expected
+    assert_same_listing(archive, listing, site)

@@ -1,4 +1,4 @@
-"""A request for profiles while a consortium of release 0.4.0 is upgraded, one role after another."""
+"""A request for profiles while a consortium of the previous release is upgraded, one role after another."""
 
 import os
 from contextlib import suppress
@@ -12,13 +12,13 @@ from fedmatch.releases.selection import create_selection
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.policy import load_policy, write_policy
 from fedmatch.site.storage.layout import load_layout
-from tests.archives.archive import extract_archive
+from tests.archives.archive import RELEASES, extract_archive
 from tests.archives.previous_release import extract_previous_release
 from tests.system.commands import wait_until
 
 
 def test_request_names_each_node_to_upgrade_and_then_the_policy_key(tmp_path):
-    archive = extract_archive(tmp_path / "archive", "0.4.0")
+    archive = extract_archive(tmp_path / "archive", RELEASES[-1])
     cluster, client, run_id = archive.get_cluster(), fedmatch.Client(archive.directory), archive.run_ids["succeeded"]
 
     def wait_for_error(error_type, message):
@@ -38,7 +38,7 @@ def test_request_names_each_node_to_upgrade_and_then_the_policy_key(tmp_path):
     try:
         with mock.patch.dict(os.environ, extract_previous_release(tmp_path / "previous")):
             cluster.start_processes(["server-1", "server-2", "protein", "rna"])
-        wait_for_error(UnavailableError, "server server-1 has an older release of fedmatch and must be upgraded")
+        wait_for_error(PolicyError, "released_gene_profiles")
         upgrade_nodes("server-1", "server-2", "rna")
         wait_for_error(UnavailableError, "site protein has an older release of fedmatch and must be upgraded")
         upgrade_nodes("protein")

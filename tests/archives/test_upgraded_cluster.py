@@ -12,7 +12,7 @@ import fedmatch
 from fedmatch.deploy.consortium import start_cluster
 from fedmatch.errors import InputError, PolicyError, UnavailableError
 from fedmatch.protocol.records import RunRequest
-from fedmatch.protocol.spec import SIDES
+from fedmatch.protocol.spec import ALGORITHM_VERSION, SIDES
 from fedmatch.site.export import load_result
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
@@ -55,7 +55,8 @@ def test_results_export_the_same_values(archive):
 
 def test_paused_run_ends(archive, client):
     status = client.wait_for_run(archive.run_ids["paused"], timeout_seconds=TIMEOUT_SECONDS)
-    assert status.state == "failed"
+    is_current = client.get_record(status.run_id).request.spec.algorithm_version == ALGORITHM_VERSION
+    assert status.state == ("succeeded" if is_current else "failed")
 
 
 def test_old_run_accepts_a_label_transfer(archive, client):
@@ -101,12 +102,12 @@ def test_only_a_dataset_with_the_floors_of_0_3_0_gets_a_successor_at_the_start(a
         datasets = [
             open_dataset(layout, item.info.digest) for item in find_registration(layout, "cells").list_versions()
         ]
-        expected = {"0.3.0": [False, True], "0.4.0": [True]}.get(archive.release, [False])
+        expected = {"0.3.0": [False, True], "0.4.0": [True], "0.5.0": [True]}.get(archive.release, [False])
         assert [dataset.has_strict_floors for dataset in datasets] == expected
 
 
 def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archive, client):
-    superseded_sides = () if archive.release == "0.3.0" else SIDES  # Its successors already have the present rules.
+    superseded_sides = () if archive.release in ("0.3.0", "0.5.0") else SIDES  # These have the present rules.
     if archive.release >= "0.3.0":
         status = client.wait_for_run(client.submit_run(*SIDES).run_id, timeout_seconds=TIMEOUT_SECONDS)
         assert status.state == "succeeded", status.reason

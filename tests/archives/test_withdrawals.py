@@ -25,9 +25,10 @@ def test_migrated_sites_export_the_same_and_then_lose_exactly_one_donor(tmp_path
     donors = {side: anndata.read_h5ad(tmp_path / "sources" / f"{side}.h5ad").obs["donor"] for side in SIDES}
     if not has_sources:
         shutil.rmtree(tmp_path / "sources")
+    has_cells = has_sources or release >= "0.5.0"
     layouts = {side: remove_servers(load_migrated_layout(archive.get_node_directory(side))) for side in SIDES}
     for layout in layouts.values():
-        assert {version.manifest is not None for version in list_all_registrations(layout)} == {has_sources}
+        assert {version.manifest is not None for version in list_all_registrations(layout)} == {has_cells}
     for run_name, side in archive.list_results():
         actual = load_result(layouts[side].directory, archive.run_ids[run_name])
         assert_same_export(actual, archive.read_export(run_name, side))
@@ -39,8 +40,8 @@ def test_migrated_sites_export_the_same_and_then_lose_exactly_one_donor(tmp_path
             continue
         withdraw_site_donor(layout.directory, "cells", DONOR)
         registration, expected_names = find_registration(layout, "cells"), donors[side].index[donors[side] != DONOR]
-        assert bool(registration.predecessors) == has_sources
-        assert not has_sources or registration.manifest.cell_count == len(expected_names)
+        assert bool(registration.predecessors) == has_cells
+        assert not has_cells or registration.manifest.cell_count == len(expected_names)
         for run_name in (name for name, site in archive.list_results() if site == side):
             expected, actual = (
                 archive.read_export(run_name, side),

@@ -4,7 +4,7 @@ Run it with the Python of the release, which the script uses only through its co
 
     PYTHON tests/archives/write_archive.py tests/archives/VERSION.tar.xz
 
-The scenarios are those of release 0.4.0. The data is synthetic, and the keys protect nothing.
+The scenarios are those of release 0.5.0. The data is synthetic, and the keys protect nothing.
 """
 
 import json
@@ -17,6 +17,7 @@ import sys
 import tarfile
 import tempfile
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
 import anndata
@@ -27,7 +28,6 @@ import fedmatch
 
 CELL_COUNT = 2000
 SIDES = ("protein", "rna")
-SERVERS = ("server-1", "server-2")
 ROLES = {"server-1": "server", "server-2": "server", "shard-1": "shard", "protein": "site", "rna": "site"}
 POLICY = """\
 researchers = ["researcher"]
@@ -57,14 +57,19 @@ def wait_until(condition):
         time.sleep(0.02)
 
 
-def write_sources(directory):
-    """Write small sources, each with one cell without counts, and return the links."""
+def simulate_cells(cell_count):
+    """Return the protein cells, the RNA cells with few genes, and the links."""
     with tempfile.TemporaryDirectory() as simulated:
-        run_command("simulate", "--cells", 2 * CELL_COUNT, "--seed", 1, "--output", simulated)
+        run_command("simulate", "--cells", cell_count, "--seed", 1, "--output", simulated)
         protein, rna = (anndata.read_h5ad(Path(simulated, f"{side}.h5ad")) for side in SIDES)
         links = list(pd.read_csv(Path(simulated, "links.csv")).itertuples(index=False, name=None))
     frequent_genes = rna.var_names[np.argsort(-rna.X.getnnz(axis=0), kind="stable")[:150]]
-    rna = rna[:, rna.var_names.isin([*frequent_genes, *(gene for _, gene in links)])].copy()
+    return protein, rna[:, rna.var_names.isin([*frequent_genes, *(gene for _, gene in links)])].copy(), links
+
+
+def write_sources(directory):
+    """Write small sources, each with one cell without counts, and return the links."""
+    protein, rna, links = simulate_cells(2 * CELL_COUNT)
     biopsies = protein[3::10].copy()
     protein, table, rna, cohort = protein[::2].copy(), protein[1::10], rna[::2].copy(), rna[1::2].copy()
     cohort.obs["donor"] = [f"patient-{code}" for code in cohort.obs["donor"].cat.codes]
@@ -82,12 +87,13 @@ def write_sources(directory):
 
 
 def write_biopsies(directory, biopsies):
-    """Write the same cells three times: with ids, with pseudonyms, and with further pseudonyms and other values."""
+    """Write the same cells with ids and with pseudonyms, and the map between those."""
     codes = biopsies.obs["donor"].cat.codes
-    for name, prefix, factor in (("biopsies", "subject", 1), ("coded", "code", 1), ("rescaled", "case", 3)):
-        copy = biopsies.copy()
-        copy.X, copy.obs["donor"] = factor * copy.X, [f"{prefix}-{code}" for code in codes]
-        copy.write_h5ad(directory / f"{name}.h5ad")
+    for name, prefix in (("biopsies", "subject"), ("coded", "code")):
+        biopsies.obs["donor"] = [f"{prefix}-{code}" for code in codes]
+        biopsies.write_h5ad(directory / f"{name}.h5ad")
+    rows = [(f"code-{code}", "default", f"subject-{code}") for code in sorted(set(codes))]
+    pd.DataFrame(rows, columns=["donor", "cohort", "person"]).to_csv(directory / "map.csv", index=False)
 
 
 def write_tumours(directory):
@@ -117,13 +123,13 @@ def find_free_port():
         return listener.getsockname()[1]
 
 
-def create_nodes(root):
+def create_nodes(root, roles):
     """Create the nodes as the tutorial does, in the layout of `fedmatch cluster up`."""
-    ports = {name: find_free_port() for name in SERVERS}
-    servers = [option for name in SERVERS for option in ("--server", f"{name}=https://127.0.0.1:{ports[name]}")]
+    ports = {name: find_free_port() for name, role in roles.items() if role == "server"}
+    servers = [option for name, port in ports.items() for option in ("--server", f"{name}=https://127.0.0.1:{port}")]
     authority = ("--authority", root / "authority")
     run_command("certs", "init", *authority)
-    for name, role in (ROLES | {"researcher": "researcher"}).items():
+    for name, role in (roles | {"researcher": "researcher"}).items():
         directory = root if role == "researcher" else root / "nodes" / name
         options = ("--port", ports[name]) if role == "server" else servers
         run_command("init", role, "--directory", directory, "--name", name, *options)
@@ -136,6 +142,9 @@ def create_nodes(root):
         config = (directory / "node.toml").read_text()
         config = re.sub(r"(?m)^round_deadline_seconds = .*\n", "", config)
         (directory / "node.toml").write_text("round_deadline_seconds = 10.0\n" + config)
+
+
+def prepare_datasets(root):
     for side in SIDES:
         directory = root / "nodes" / side
         (directory / "policy.toml").write_text(POLICY)
@@ -147,10 +156,22 @@ def create_nodes(root):
     run_command("site", "prepare", root / "sources" / "protein.csv", *options)
 
 
-def start_node(root, name):
-    subcommand = ("site", "serve") if ROLES[name] == "site" else (ROLES[name],)
+def start_node(root, name, role):
+    subcommand = ("site", "serve") if role == "site" else (role,)
     command = [sys.executable, "-m", "fedmatch", *subcommand, "--directory", root / "nodes" / name]
     return subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
+
+@contextmanager
+def run_nodes(root, roles):
+    processes = {name: start_node(root, name, role) for name, role in roles.items()}
+    try:
+        yield processes
+    finally:
+        for process in processes.values():
+            process.terminate()
+            process.send_signal(signal.SIGCONT)
+            process.wait()
 
 
 def is_ready(client, **options):
@@ -172,7 +193,9 @@ def complete_runs(root, client, links):
     run_ids = {
         "released": complete_run("succeeded"),
         "succeeded": complete_run("succeeded", seed=1, sample_size=100),
-        "failed": complete_run("failed", links=zip(markers, genes[7:] + genes[:7], strict=True)),
+        "failed": complete_run(
+            "failed", links=zip(markers, genes[7:] + genes[:7], strict=True), accept_conflicting_links=True
+        ),
         "refused": complete_run("refused", links=links[:4]),
         "filtered": complete_run("succeeded", rna_where=("gaps", ["=1+1"]), accept_inconclusive=True),
         "removed": complete_run("succeeded", seed=2),
@@ -225,15 +248,13 @@ def match_tumours(root, client):
 
 
 def withdraw_from_copies(root):
-    """Withdraw a donor from "biopsies". That covers the dataset "coded", and leaves "rescaled" undecided."""
+    """Withdraw a donor from "biopsies". That covers the dataset "coded", whose pseudonyms a map declares."""
     directory = root / "nodes" / "protein"
-    for name in ("biopsies", "coded", "rescaled"):
+    map_options = ("--cohort", "trial", "--donor-map", root / "sources" / "map.csv")
+    for name, declaration in (("biopsies", ()), ("coded", map_options)):
         options = ("--directory", directory, "--side", "protein", "--name", name, "--donor-column", "donor")
-        run_command("site", "prepare", root / "sources" / f"{name}.h5ad", *options, "--lineages", "none")
-    options = ("--directory", directory, "--dataset", "biopsies", "--donor", "subject-0")
-    run_command("site", "withdraw", *options, check=False)  # It exits with 2.
-    assert len(list(directory.glob("withdrawals/*"))) == 2
-    assert len(list(directory.glob("undecided-searches/*"))) == 1
+        run_command("site", "prepare", root / "sources" / f"{name}.h5ad", *options, "--lineages", "none", *declaration)
+    run_command("site", "withdraw", "--directory", directory, "--dataset", "biopsies", "--donor", "subject-0")
 
 
 def interrupt_runs(client, processes):
@@ -283,13 +304,19 @@ def remove_owner(member):
     return member
 
 
+def pack_directory(root, archive_path, **description):
+    (root / "archive.json").write_text(json.dumps({"directory": str(root)} | description))
+    with tarfile.open(archive_path, "w:xz", preset=9) as archive:
+        archive.add(root, ".", filter=remove_owner)
+
+
 def write_archive(archive_path):
     with tempfile.TemporaryDirectory(prefix="fedmatch-archive-") as name:
         root = Path(name)
         links = write_sources(root / "sources")
-        create_nodes(root)
-        processes = {name: start_node(root, name) for name in ROLES}
-        try:
+        create_nodes(root, ROLES)
+        prepare_datasets(root)
+        with run_nodes(root, ROLES) as processes:
             client = fedmatch.Client(root)
             wait_until(lambda: is_ready(client))
             run_ids = complete_runs(root, client, links) | withdraw_donor(root, client)
@@ -297,16 +324,8 @@ def write_archive(archive_path):
             withdraw_from_copies(root)
             run_ids |= interrupt_runs(client, processes)
             versions = {name: client.get_status(run_id).version for name, run_id in run_ids.items()}
-        finally:
-            for process in processes.values():
-                process.terminate()
-                process.send_signal(signal.SIGCONT)
-                process.wait()
         write_outputs(root, run_ids)
-        description = {"directory": str(root), "roles": ROLES, "run_ids": run_ids, "versions": versions, "links": links}
-        (root / "archive.json").write_text(json.dumps(description))
-        with tarfile.open(archive_path, "w:xz", preset=9) as archive:
-            archive.add(root, ".", filter=remove_owner)
+        pack_directory(root, archive_path, roles=ROLES, run_ids=run_ids, versions=versions, links=links)
 
 
 if __name__ == "__main__":

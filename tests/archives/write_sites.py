@@ -5,17 +5,15 @@
 `PYTHON` is that of the release. `archive.extract_site` describes the sites.
 """
 
-import json
 import re
 import shutil
 import sys
-import tarfile
 import tempfile
 from pathlib import Path
 
 import numpy as np
 import pandas as pd
-from write_archive import remove_owner, run_command
+from write_archive import pack_directory, run_command
 
 MARKERS = ["CD3", "CD4", "CD8", "CD19", "CD14", "CD56", "CD16", "CD27"]
 DONORS = [f"P{number}" for number in range(1, 7)]
@@ -99,9 +97,7 @@ def write_sites(archive_path):
         (root := Path(name)).joinpath("sources").mkdir()
         for write_site in (write_copies, write_sheets, write_swap, write_deferred_search):
             write_site(root)
-        (root / "archive.json").write_text(json.dumps({"directory": str(root)}))
-        with tarfile.open(archive_path, "w:xz", preset=9) as archive:
-            archive.add(root, ".", filter=remove_owner)
+        pack_directory(root, archive_path)
 
 
 if __name__ == "__main__":

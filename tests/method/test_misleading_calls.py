@@ -171,7 +171,7 @@ def test_the_previous_release_reads_the_lineages_of_a_report(small_run, tmp_path
         check=True,
     ).stdout
     assert "omitted=()" in output
-    assert "local=" not in output
+    assert "local=()" in output
 
 
 @pytest.mark.parametrize(("exocrine_rate", "has_failed"), [(1, False), (0.05, True)])

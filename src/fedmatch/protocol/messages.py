@@ -46,7 +46,7 @@ class NodeVersion(msgspec.Struct, frozen=True, order=True):
     algorithm: int
 
 
-NODE_VERSION = NodeVersion(5, ALGORITHM_VERSION)
+NODE_VERSION = NodeVersion(6, ALGORITHM_VERSION)
 ALL_RESEARCHERS = "*"
 
 
