@@ -11,7 +11,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [CD25 of the clone BC96 was dropped as a barcode](clone-as-barcode.md)
 - [Sparse or text coordinates caused a traceback](coordinate-types.md)
 - [A data frame's index gave wrong cell names](data-frame-index.md)
-- [A derived copy of an unknown marker becomes a feature (open)](derived-copy-of-unknown-marker.md)
+- [A derived copy of an unknown marker becomes a feature](derived-copy-of-unknown-marker.md)
 - [An index of donors named the cells](donor-index-as-cell-names.md)
 - [The refusal of empty droplets gave wrong advice](droplet-advice.md)
 - [`--exclude cluster=b` also excluded `B`](exclude-letter-case.md)
@@ -20,7 +20,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [An unescaped delimiter truncated a stain](fcs-unescaped-delimiter.md)
 - [A header in `features.tsv` turned antibodies into genes](feature-list-header.md)
 - [The row numbers of a filtered list named the genes](filtered-list-row-numbers.md)
-- [A text table's value loses a quote at either end (open)](final-quote-of-text.md)
+- [A text table's value loses a quote at either end](final-quote-of-text.md)
 - [Background rows with the id 0.0 were cells](float-background-id.md)
 - [Unusual gene names lost a column or broke the export](gene-column-names.md)
 - [A column of genes replaced the marker names](gene-ids-replace-marker-names.md)
@@ -182,7 +182,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 
 - [The printed `--absent-from` command did not run](absent-from-command-incomplete.md)
 - [Renumbered barcode suffixes hid a withdrawn donor](barcode-suffix-hides-donor.md)
-- [A few withdrawn cells stay in a dataset without donors (open)](cells-stay-in-renumbered-dataset.md)
+- [A few withdrawn cells stay in a dataset without donors](cells-stay-in-renumbered-dataset.md)
 - [Checkpoints kept aggregates of a withdrawn donor](checkpoint-keeps-withdrawn-donor.md)
 - [A withdrawal erased the same id of another cohort](cohort-id-erases-person.md)
 - [A corrected sample sheet kept the old labels](corrected-sample-sheet.md)
@@ -207,7 +207,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A returning mirror undid the redaction of a result](mirror-undoes-redaction.md)
 - [Pseudonyms from an overlapping range readmitted a withdrawn donor](overlapping-pseudonyms-readmit-donor.md)
 - [One of two concurrent withdrawals reported an unpublished dataset](overtaken-withdrawal.md)
-- [An overwritten file readmits a withdrawn donor (open)](overwritten-file-readmits-donor.md)
+- [An overwritten file readmits a withdrawn donor](overwritten-file-readmits-donor.md)
 - [A partial withdrawal ended the undecided state](partial-withdrawal-decides.md)
 - [A pool's id erased a person in a third dataset](pool-id-erases-third-dataset.md)
 - [A subset of a pool erased the pool's other member](pool-subset-erases-person.md)
@@ -222,7 +222,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A second withdrawal left the dataset's own earlier version undecided](repeated-cells-leave-version-undecided.md)
 - [Repeating a withdrawal after the loss of its dataset stopped the site](repeated-withdrawal-after-loss.md)
 - [A late write stored a withdrawn donor's matches again](replay-restores-withdrawn-donor.md)
-- [A reused sample sheet refuses a correct withdrawal (open)](reused-sheet-refuses-withdrawal.md)
+- [A reused sample sheet refuses a correct withdrawal](reused-sheet-refuses-withdrawal.md)
 - [A restored site could not publish a dataset whose declaration had been changed back](reverted-declaration.md)
 - [Row numbers as cell names kept a withdrawn donor in use](row-numbers-hide-withdrawn-donor.md)
 - [A withdrawal reported success and erased nothing](second-withdrawal-erases-nothing.md)
@@ -472,7 +472,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [The fault check excused failures that no fault had caused](fault-check-excuses-later-losses.md)
 - [The fault check rejected a correct backup, and accepted too many other failures](fault-check-misses-reverted-release.md)
 - [The fault check reported every unconfirmed withdrawal](fault-check-rejects-unconfirmed-withdrawal.md)
-- [The fault check fails with seed 503 (open)](fault-check-seed-503.md)
+- [The fault check fails with seed 503](fault-check-seed-503.md)
 - [The test of a start's reads failed now and then](intermittent-test-of-record-times.md)
 - [A test of the queue's status raced with its runs](queue-test-outlasts-its-queue.md)
 - [The README's installation made `make test` run a stale copy](readme-install-replaces-editable.md)
