@@ -6,6 +6,7 @@ import warnings
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from functools import partial
+from numbers import Real
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias, get_args
 
@@ -22,7 +23,16 @@ from fedmatch.links.resolve import read_links, split_genes
 from fedmatch.protocol.releases import MAX_GENE_COUNT
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES, CellFilter, Side
 from fedmatch.releases.selection import FeatureSelection, GeneSets, create_selection
-from fedmatch.results.annotate import TableContainer, check_target, choose_keys, copy_fields, select_table
+from fedmatch.results.annotate import (
+    RUN_SUFFIXES,
+    TableContainer,
+    check_fields_are_free,
+    check_target,
+    choose_keys,
+    copy_fields,
+    list_suffixes,
+    select_table,
+)
 from fedmatch.results.fields import SITE_WARNING_KEYS
 from fedmatch.results.lookup import FieldsSource, ResultSource, load_cells, open_export
 from fedmatch.site.atlas_export import open_atlas
@@ -169,26 +179,28 @@ def match(
 
     objects: dict[Side, anndata.AnnData] = {"protein": protein, "rna": rna}
     _check_objects(objects)
+    _check_strings(missing_label=missing_label)
     parameters = create_parameters(seed, sample_size, accept_inconclusive)
     filters: dict[Side, CellFilter | None] = {
         "protein": create_filter("protein", protein_where, protein_region),
         "rna": create_filter("rna", rna_where, rna_region),
     }
-    requested, genes = None if links is None else _list_links(links), _list_names(impute_genes)
+    requested, genes = None if links is None else _list_links(links), _list_names(impute_genes, "impute_genes")
+    label_columns = _list_names(transfer_labels, "transfer_labels")
     if len(genes) > MAX_GENE_COUNT:
         raise InputError(f"impute_genes takes at most {MAX_GENE_COUNT} genes, got {len(genes)}")
     protein_source = {
         "layer": protein_layer,
-        "cell_metadata": protein_cell_metadata and str(Path(protein_cell_metadata).absolute()),
+        "cell_metadata": _format_path(protein_cell_metadata, "protein_cell_metadata"),
         "compartment": compartment,
-        "drop_features": _list_names(drop_features),
-        "keep_features": _list_names(keep_features),
+        "drop_features": _list_names(drop_features, "drop_features"),
+        "keep_features": _list_names(keep_features, "keep_features"),
     }
     rna_source = {
         "layer": rna_layer,
-        "cell_metadata": rna_cell_metadata and str(Path(rna_cell_metadata).absolute()),
-        "drop_features": _list_names(rna_drop_features),
-        "keep_features": _list_names(rna_keep_features),
+        "cell_metadata": _format_path(rna_cell_metadata, "rna_cell_metadata"),
+        "drop_features": _list_names(rna_drop_features, "rna_drop_features"),
+        "keep_features": _list_names(rna_keep_features, "rna_keep_features"),
     }
     options: dict[Side, PrepareOptions] = {
         "protein": _create_options(
@@ -211,7 +223,10 @@ def match(
     with explain_memory_error(), create_temporary_directory() as scratch_directory:
         paths = {side: scratch_directory / f"{side}.h5ad" for side in SIDES}
         for side in SIDES:
-            write_input(objects[side], paths[side], options[side].source.layer)
+            try:
+                write_input(objects[side], paths[side], options[side].source.layer)
+            except InputError as error:
+                raise InputError(f"the {side} AnnData: {error}") from None
         try:
             summary, results = match_in_process(
                 paths,
@@ -219,7 +234,7 @@ def match(
                 scratch_directory,
                 cell_names={side: objects[side].obs_names for side in SIDES},
                 links=requested,
-                label_columns=_list_names(transfer_labels),
+                label_columns=label_columns,
                 imputed_genes=genes,
                 parameters=parameters,
                 filters=filters,
@@ -232,6 +247,8 @@ def match(
             if isinstance(error, PanelRequiredError):
                 message += ". Pass keep_features for a marker, and else drop_features"
             raise (RunError if isinstance(error, RunError) else InputError)(message) from None
+    for side in SIDES:
+        check_fields_are_free(objects[side], "match", list_suffixes(results[side]), side)
     if summary.warning:
         warnings.warn(summary.warning, stacklevel=2)
     for warning in filter(None, (results[side].uns["match"].get(key) for side in SIDES for key in SITE_WARNING_KEYS)):
@@ -289,10 +306,14 @@ def annotate(
     Raises
     ------
     InputError
-        If a cell name is repeated or unknown, or such names differ from the result's. `data` is then unchanged.
+        If a cell name is repeated or unknown, if such names differ from the result's, or if a field would replace one
+        that no earlier result has added. `data` is then unchanged.
     UnavailableError
         If the site was restored or copied and has not caught up, or if too few of its servers answer.
     """
+    _check_strings(run_id=run_id, atlas=atlas, dataset=dataset, missing_label=missing_label)
+    if not _format_path(result_path, "result_path"):
+        raise InputError("result_path must be an exported .h5ad file or a site's directory")
     selection = create_selection(genes, markers, gene_sets)
     if any(selection) and run_id is None:
         raise InputError("genes, gene_sets and markers need a site's directory and run_id")
@@ -302,8 +323,10 @@ def annotate(
             check_target(table, key=key)
         result = load_cells(source, table.obs_names)
     for prefix, key in keys.items():
+        check_fields_are_free(table, key, list_suffixes(result, prefix))
         for warning in filter(None, map(result.uns[prefix].get, WARNING_KEYS)):
             warnings.warn(warning, stacklevel=2)
+    for prefix, key in keys.items():
         copy_fields(result, table, missing_label, prefix, key)
 
 
@@ -330,12 +353,27 @@ def _check_objects(objects: dict[Side, anndata.AnnData]) -> None:
         if not isinstance(data, anndata.AnnData):
             raise InputError(f"{side} must be an AnnData object, got {type(data).__name__}")
         check_target(data, side)
+        check_fields_are_free(data, "match", RUN_SUFFIXES, side)
     if objects["protein"] is objects["rna"]:
         raise InputError("protein and rna must be different objects, because each gets its own result; pass a copy")
 
 
-def _list_names(names: str | Iterable[str]) -> tuple[str, ...]:
-    return (names,) if isinstance(names, str) else tuple(dict.fromkeys(map(str, names)))
+def _check_strings(**arguments: object) -> None:
+    for parameter, value in arguments.items():
+        if not isinstance(value, str | None):
+            raise InputError(f"{parameter} must be a string, got {type(value).__name__}")
+
+
+def _format_path(path: object, parameter: str) -> str | None:
+    if path is not None and not isinstance(path, str | os.PathLike):
+        raise InputError(f"{parameter} must be a path, got {type(path).__name__}")
+    return str(Path(path).absolute()) if path else None
+
+
+def _list_names(names: str | Iterable[str] | None, parameter: str) -> tuple[str, ...]:
+    if not isinstance(names, Iterable | None):
+        raise InputError(f"{parameter} must be a string or an iterable of strings, got {type(names).__name__}")
+    return (names,) if isinstance(names, str) else tuple(dict.fromkeys(map(str, () if names is None else names)))
 
 
 def _list_links(links: Links) -> list[tuple[str, str]]:
@@ -347,15 +385,19 @@ def _list_links(links: Links) -> list[tuple[str, str]]:
             raise InputError(f"links must have the columns protein and gene, got {list(links.columns)}")
         links = zip(table["protein"], table["gene"], strict=True)
     pairs = []
-    for row in links:
-        if isinstance(row, str) or len(row) != 2 or not all(isinstance(name, str) and name for name in row):
+    for row in links if isinstance(links, Iterable) else [links]:
+        names = tuple(row) if isinstance(row, Iterable) and not isinstance(row, str) else ()
+        if len(names) != 2 or not all(isinstance(name, str) and name for name in names):
             raise InputError(f"each of links must be a marker's and a gene's name, got {row!r}")
-        pairs += [(row[0], gene) for gene in split_genes(row[1])]
+        pairs += [(names[0], gene) for gene in split_genes(names[1])]
     return pairs
 
 
 def _create_options(side: Side, metacell_count: int, **fields: Any) -> PrepareOptions:
-    fields |= {"side": side, "metacell_count": int(metacell_count)}
+    fields |= {
+        "side": side,
+        "metacell_count": int(metacell_count) if isinstance(metacell_count, Real) else metacell_count,
+    }
     try:
         return msgspec.convert(fields, PrepareOptions)
     except msgspec.ValidationError as error:

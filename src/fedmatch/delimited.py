@@ -11,6 +11,7 @@ import tempfile
 import zlib
 from collections.abc import Collection, Generator, Iterator
 from contextlib import closing, contextmanager
+from functools import lru_cache
 from itertools import islice, zip_longest
 from pathlib import Path
 from typing import IO, NamedTuple, cast
@@ -23,7 +24,7 @@ NO_BREAK_SPACE = "\N{NO-BREAK SPACE}"
 """Text that is pasted into a spreadsheet has it in place of a space."""
 _DELIMITERS = ",\t;|"
 _SAMPLE_ROW_COUNT = 200
-_ENCODING_SAMPLE_BYTES = 2**16
+_ENCODING_BLOCK_BYTES = 2**22
 _NUMBER = re.compile(r"[-+]?(\d+[.,]?\d*|[.,]\d+)([eE][-+]?\d+)?")
 
 
@@ -51,16 +52,27 @@ def open_binary(path: Path) -> IO[bytes]:
     return cast(IO[bytes], gzip.open(path)) if is_gzipped(path) else path.open("rb")
 
 
-def detect_encoding(path: Path) -> str:
-    """Return the encoding of the start of `path`: UTF-8, or one of the two that Windows programs write."""
+@lru_cache(maxsize=1024)
+def _scan_encoding(path: Path, file_version: tuple[int, ...]) -> str:
+    """`file_version` only keys the cache, which saves a pass over the whole file for each column that is read."""
+    encoding = "utf-8-sig"
     with open_binary(path) as file:
-        content = file.read(_ENCODING_SAMPLE_BYTES)
-    if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
-        return "utf-16"
-    # Western text has one or two adjacent bytes above 127 that are not UTF-8, as in "µm²" and "Größe".
-    runs = [] if content.isascii() else re.findall(rb"[\x80-\xff]++(?!\Z)", content)
-    is_western = all(len(run) <= 2 and not run.decode(errors="ignore") for run in runs)
-    return "cp1252" if runs and is_western else "utf-8-sig"
+        if file.read(2) in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE):
+            return "utf-16"
+        file.seek(0)
+        while content := file.read(_ENCODING_BLOCK_BYTES) + file.readline(_ENCODING_BLOCK_BYTES):
+            # Western text has one or two adjacent bytes above 127 that are not UTF-8, as in "µm²" and "Größe".
+            for run in () if content.isascii() else set(re.findall(rb"[\x80-\xff]+", content)):
+                if len(run) > 2 or run.decode(errors="ignore"):
+                    return "utf-8-sig"
+                encoding = "cp1252"
+    return encoding
+
+
+def detect_encoding(path: Path) -> str:
+    """Return the encoding of all of `path`: UTF-8, or one of the two that Windows programs write."""
+    status = path.stat()
+    return _scan_encoding(path, (status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns))
 
 
 @contextmanager
@@ -98,6 +110,11 @@ def read_rows(path: Path, delimiter: str) -> Generator[Row]:
 
 def is_number(field: str) -> bool:
     return _NUMBER.fullmatch(field) is not None
+
+
+def is_comment_name(name: str) -> bool:
+    """Whether the column with the lower-case `name` holds remarks for human readers."""
+    return re.fullmatch(r"(note|comment|remark|description)s?", name) is not None
 
 
 def _heads_named_values(row: Row, later_rows: list[Row]) -> bool:
@@ -140,8 +157,13 @@ def detect_layout(path: Path, required_columns: Collection[str] = ()) -> Layout:
     return min(layouts, key=lambda layout: (layout.header.line_number, -len(layout.header.fields)))
 
 
-def read_records(path: Path, required_columns: Collection[str]) -> Iterator[tuple[int, dict[str, str]]]:
-    """Yield the line number and the named fields of each row, skipping comments and repetitions of the header."""
+def read_records(
+    path: Path, required_columns: Collection[str], verbatim_column: str = ""
+) -> Iterator[tuple[int, dict[str, str]]]:
+    """Yield the line number and the named fields of each row, skipping comments and repetitions of the header.
+
+    Each of `MISSING_VALUES` becomes an empty field, except in the column with the lower-case name `verbatim_column`.
+    """
     delimiter, (header_line, names), _ = detect_layout(path, required_columns)
     if len(set(filter(None, names))) < len(list(filter(None, names))):
         raise InputError(f"{path}, line {header_line}: the header repeats a column name")
@@ -150,5 +172,12 @@ def read_records(path: Path, required_columns: Collection[str]) -> Iterator[tupl
             continue
         if any(fields[len(names) :]):
             raise InputError(f"{path}, line {line_number}: {len(fields)} fields, but the header has {len(names)}")
-        items = zip_longest(names, fields, fillvalue="")
-        yield line_number, {name: field.replace(NO_BREAK_SPACE, " ") for name, field in items if name}
+        record = {
+            name: ""
+            if field in MISSING_VALUES and name.lower() != verbatim_column
+            else field.replace(NO_BREAK_SPACE, " ")
+            for name, field in zip_longest(names, fields, fillvalue="")
+            if name
+        }
+        if any(record.values()):
+            yield line_number, record

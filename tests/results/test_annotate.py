@@ -53,8 +53,11 @@ def test_view_is_annotated_and_its_parent_is_not(result_path):
     assert "match" not in parent.uns
 
 
+EARLIER_COLUMNS = {f"match_{suffix}": [0] for suffix in ("pair", "status", "score", "metacell")}
+
+
 def test_earlier_releases_are_dropped_and_own_fields_are_kept(result_path):
-    data = anndata.AnnData(obs=pd.DataFrame({"match_label": ["T"], "own": [7]}, index=["b"]))
+    data = anndata.AnnData(obs=pd.DataFrame({"match_label": ["T"], "own": [7], **EARLIER_COLUMNS}, index=["b"]))
     data.obsm["match_imputed"], data.obsm["spatial"] = np.ones((1, 1)), np.ones((1, 2))
     fedmatch.annotate(data, result_path)
     assert data.obs.to_dict("list") == {"own": [7], "match_pair": [1]}
@@ -83,7 +86,7 @@ def test_imputation_averages_within_a_population_and_keeps_missing_values():
 
 def test_earlier_fields_are_dropped_without_their_list_in_uns(result_path):
     columns = ("match_label_type", "match_label_type_score", "match_reason", "match_label_curated")
-    data = anndata.AnnData(obs=pd.DataFrame({name: [1] for name in columns}, index=["b"]))
+    data = anndata.AnnData(obs=pd.DataFrame({name: [1] for name in columns} | EARLIER_COLUMNS, index=["b"]))
     fedmatch.annotate(data, result_path)
     assert data.obs.columns.tolist() == ["match_label_curated", "match_pair"]
 
@@ -109,7 +112,9 @@ def test_file_with_its_own_match_entry_is_no_export(tmp_path):
 
 
 def test_own_columns_listed_in_uns_are_kept(result_path):
-    data = anndata.AnnData(obs=pd.DataFrame({"own": [7]}, index=["b"]), uns={"match": {"columns": ["own"]}})
+    data = anndata.AnnData(
+        obs=pd.DataFrame({"own": [7]}, index=["b"]), uns={"match": {"run_id": "0", "columns": ["own"]}}
+    )
     fedmatch.annotate(data, result_path)
     assert data.obs.to_dict("list") == {"own": [7], "match_pair": [1]}
 
@@ -164,3 +169,46 @@ def test_key_that_would_replace_own_fields_is_refused(result_path, key, cause):
     with pytest.raises(InputError, match=cause):
         fedmatch.annotate(data, result_path, key_added=key)
     assert (data.obs.to_dict("list"), list(data.obsm), list(data.uns)) == ({"cell_pair": [7]}, ["X_pca"], ["log1p"])
+
+
+@pytest.mark.parametrize(
+    ("fields", "cause"),
+    [
+        ({"obs": pd.DataFrame({"match_pair": ["pair A"]}, ["b"])}, r"obs\['match_pair'\]"),
+        ({"obsm": {"X_match": np.ones((1, 2))}}, r"obsm\['X_match'\]"),
+        ({"obsm": {"match_imputed": np.ones((1, 2))}}, r"obsm\['match_imputed'\]"),
+        ({"uns": {"match": {"caliper": 0.2}}}, r"uns\['match'\]"),
+    ],
+)
+def test_own_fields_under_the_default_key_are_refused_and_kept(result_path, fields, cause):
+    data = anndata.AnnData(np.ones((1, 1)), **({"obs": pd.DataFrame(index=["b"])} | fields))
+    expected = data.copy()
+    with pytest.raises(InputError, match=f"{cause} of data"):
+        fedmatch.annotate(data, result_path)
+    with pytest.raises(InputError, match=f"{cause} of rna"):
+        fedmatch.match(anndata.AnnData(np.eye(3)), data)
+    assert data.obs.equals(expected.obs)
+    assert (list(data.obsm), data.uns) == (list(expected.obsm), expected.uns)
+
+
+def test_own_column_that_the_result_lacks_survives_repeated_annotations(result_path):
+    data = anndata.AnnData(obs=pd.DataFrame({"match_label": ["case"]}, index=["b"]))
+    for _ in range(2):
+        fedmatch.annotate(data, result_path)
+        assert data.obs.to_dict("list") == {"match_label": ["case"], "match_pair": [1]}
+
+
+def test_own_atlas_label_is_refused_before_any_field_is_added(tmp_path):
+    result = create_result(["a", "b"])
+    result.obs["atlas_label"], result.uns["atlas"] = pd.Categorical(["T", "B"]), {"researcher": "analyst"}
+    result.write_h5ad(tmp_path / "result.h5ad")
+    data = anndata.AnnData(obs=pd.DataFrame({"atlas_label": ["own"], "atlas_label_score": [0.5]}, index=["b"]))
+    with pytest.raises(InputError, match=r"obs\['atlas_label'\]"):
+        fedmatch.annotate(data, tmp_path / "result.h5ad")
+    assert data.obs.to_dict("list") == {"atlas_label": ["own"], "atlas_label_score": [0.5]}
+
+
+@pytest.mark.parametrize("argument", [{"result_path": anndata.AnnData()}, {"run_id": 3}, {"missing_label": 0}])
+def test_argument_of_a_wrong_type_is_named(result_path, argument):
+    with pytest.raises(InputError, match=f"{next(iter(argument))} must be"):
+        fedmatch.annotate(anndata.AnnData(obs=pd.DataFrame(index=["b"])), **({"result_path": result_path} | argument))

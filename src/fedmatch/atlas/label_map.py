@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, get_args
 
-from fedmatch.delimited import read_records
+from fedmatch.delimited import is_comment_name, read_records
 from fedmatch.errors import InputError
 from fedmatch.protocol.atlas import LabelRule
 from fedmatch.protocol.spec import SIDES
@@ -21,8 +21,11 @@ def _read_rules(path: Path) -> list[LabelRule]:
     rules = []
     for line_number, fields in read_records(path, _COLUMNS):
         row = {name.lower(): field for name, field in fields.items()}
-        if unknown_columns := row.keys() - {*_COLUMNS, "site"}:  # A misspelt `site` would apply a rule to all sites.
-            raise InputError(f"{path} has the unknown column {min(unknown_columns)!r}; expected label,atlas_label,site")
+        # A misspelt `site` would apply a rule to all sites.
+        if unknown_columns := [name for name in row if name not in (*_COLUMNS, "site") and not is_comment_name(name)]:
+            raise InputError(
+                f"{path} has the unknown column {unknown_columns[0]!r}; expected label,atlas_label,site,notes"
+            )
         if not row["label"]:
             raise InputError(f"{path}, line {line_number}: the label field is empty")
         rules.append(LabelRule(row.get("site", ""), row["label"], row["atlas_label"]))
@@ -52,6 +55,8 @@ def create_label_rules(label_map: LabelMap) -> tuple[LabelRule, ...]:
         raise InputError(f"label_map must be a path or a mapping, got {type(label_map).__name__}")
     targets: dict[tuple[str, str], str] = {}
     for rule in rules:
+        if "\0" in rule.atlas_label:  # HDF5 cannot store it.
+            raise InputError(f"the label map's target {rule.atlas_label!r} contains a NUL character; remove it")
         if (target := targets.setdefault((rule.site, rule.label), rule.atlas_label)) != rule.atlas_label:
             raise InputError(f"the label map gives {rule.label!r} two targets: {target!r} and {rule.atlas_label!r}")
     return tuple(sorted(set(rules)))

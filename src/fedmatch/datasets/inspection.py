@@ -102,7 +102,9 @@ def inspect_source(path: Path, side: Side | None, options: SourceOptions) -> tup
         try:
             value_scale = infer_value_scale(source)
         except AmbiguousScaleError as error:
-            value_scale, scale_warnings = "ambiguous", [str(error)]
+            option = f"--value-scale {error.suggestion}"
+            advice = f"{option} to `site prepare`, or --{source.side}-scale {error.suggestion} to `match`"
+            value_scale, scale_warnings = "ambiguous", [str(error).replace(option, advice)]
         inspection = Inspection(
             format=source.format_name,
             side=source.side,

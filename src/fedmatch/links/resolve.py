@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedmatch.delimited import MISSING_VALUES, read_records
+from fedmatch.delimited import read_records
 from fedmatch.errors import InputError
 from fedmatch.links.channels import identify_channels
 from fedmatch.links.measurements import parse_measurement
@@ -43,7 +43,7 @@ def read_links(path: Path) -> list[tuple[str, str]]:
     for line_number, fields in read_records(path, _COLUMNS):
         if next(iter(fields.values())).startswith("#"):
             continue
-        record = {name.lower(): field for name, field in fields.items() if field not in MISSING_VALUES}
+        record = {name.lower(): field for name, field in fields.items()}
         protein = record.get("protein", "")
         genes = split_genes(record.get("gene", ""))
         if not (protein and genes):

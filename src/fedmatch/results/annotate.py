@@ -1,6 +1,6 @@
 """Copies a result into the user's own AnnData."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, Protocol
 
 import anndata
@@ -9,6 +9,8 @@ import pandas as pd
 from fedmatch.errors import InputError
 from fedmatch.results.lookup import ResultSource, has_all_cells
 
+RUN_SUFFIXES = "pair", "status", "score", "metacell"
+"""The columns that the result of every run has."""
 _OPTIONAL_SUFFIXES = "label", "label_score", "population", "lineage", "local", "reason"
 _IDENTIFYING_KEYS = "run_id", "researcher"
 """The `uns` entry of a run has the first, and that of an atlas the second."""
@@ -64,26 +66,42 @@ def _fill_labels(labels: pd.Categorical, missing_label: str) -> pd.Categorical:
     return (labels.fillna(missing_label) if labels.isna().any() else labels).remove_unused_categories()
 
 
-def _list_result_columns(data: anndata.AnnData, key: str) -> list[str]:
-    """Return the columns that an earlier result may have. An export and a concatenation have no list in `uns`."""
-    columns = [name for name in map(str, data.uns.get(key, {}).get("columns", ())) if name.startswith(f"{key}_")]
-    if key == "match":  # A transferred column comes with its score.
-        columns += (f"match_{suffix}" for suffix in _OPTIONAL_SUFFIXES)
-        for name in map(str, data.obs):
-            if name.startswith("match_label_") and f"{name}_score" in data.obs:
-                columns += [name, f"{name}_score"]
-    return columns
+def _find_earlier_columns(data: anndata.AnnData, key: str) -> list[str] | None:
+    """Return the columns of the result that `data` has under `key`, or None if it has no such result.
+
+    An export has no list of the columns in `uns`, and a concatenation has no entry at all.
+    """
+    entry, names = data.uns.get(key, {}), set(map(str, data.obs))
+    is_identified = any(name in entry for name in _IDENTIFYING_KEYS)
+    if is_identified and "columns" in entry:
+        return [name for name in map(str, entry["columns"]) if name.startswith(f"{key}_")]
+    run_columns, atlas_columns = [f"{key}_{suffix}" for suffix in RUN_SUFFIXES], [f"{key}_label", f"{key}_label_score"]
+    if "run_id" in entry or names.issuperset(run_columns):
+        labels = [name for name in names if name.startswith(f"{key}_label_") and f"{name}_score" in names]
+        optional_columns = (f"{key}_{suffix}" for suffix in _OPTIONAL_SUFFIXES)
+        return [*run_columns, *optional_columns, *labels, *(f"{name}_score" for name in labels)]
+    return atlas_columns if is_identified or (names.issuperset(atlas_columns) and f"X_{key}" in data.obsm) else None
 
 
-def _check_key_is_free(data: anndata.AnnData, key: str, columns: list[str], matrices: list[str]) -> None:
-    """Refuse to replace the user's own fields, or those of a result under another key."""
-    has_result = any(name in data.uns.get(key, {}) for name in _IDENTIFYING_KEYS)
-    own_columns = {*map(str, data.uns[key].get("columns", columns))} if has_result else set()
-    taken = [f"obs[{name!r}]" for name in columns if name in data.obs and name not in own_columns]
-    if not has_result:
-        taken += [f"obsm[{name!r}]" for name in matrices if name in data.obsm] + [f"uns[{key!r}]"] * (key in data.uns)
+def list_suffixes(result: anndata.AnnData, prefix: str = "match") -> list[str]:
+    """Return the names of the result's columns, without `prefix` and its underscore."""
+    return [name.removeprefix(f"{prefix}_") for name in result.obs if name.startswith(f"{prefix}_")]
+
+
+def check_fields_are_free(data: anndata.AnnData, key: str, suffixes: Iterable[str], name: str = "data") -> None:
+    """Raise `InputError` if a result with the columns `suffixes` would replace anything but an earlier result."""
+    earlier_columns, entry = _find_earlier_columns(data, key), data.uns.get(key, {})
+    columns = (f"{key}_{suffix}" for suffix in suffixes)
+    taken = [f"obs[{column!r}]" for column in columns if column in data.obs and column not in (earlier_columns or ())]
+    if earlier_columns is None:
+        taken += [f"obsm[{matrix!r}]" for matrix in (f"X_{key}", f"{key}_imputed") if matrix in data.obsm]
+    if entry and not any(item in entry for item in _IDENTIFYING_KEYS):
+        taken.append(f"uns[{key!r}]")
     if taken:
-        raise InputError(f"key_added={key!r} would replace {', '.join(taken)} of data; choose another key")
+        raise InputError(
+            f"the result would replace {', '.join(taken)} of {name}, which no earlier result has added; rename or "
+            "delete that, or pass another key_added to annotate"
+        )
 
 
 def copy_fields(
@@ -95,7 +113,7 @@ def copy_fields(
 ) -> None:
     """Replace the fields under `key` in `data` by those with `prefix` of `result`, which has the same cells in order.
 
-    `data` can share memory with `result` afterwards.
+    It requires `check_fields_are_free`. `data` can share memory with `result` afterwards.
     With `missing_label`, the label columns have that value instead of NaN, and no category without a cell.
     """
     key, columns = key or prefix, dict[str, Any]()
@@ -105,9 +123,7 @@ def copy_fields(
             values = _fill_labels(values, missing_label)
         columns[key + name.removeprefix(prefix)] = values
     matrices = {f"X_{key}": result.obsm.get(f"X_{prefix}"), f"{key}_imputed": result.obsm.get(f"{prefix}_imputed")}
-    if key != prefix:
-        _check_key_is_free(data, key, list(columns), list(matrices))
-    earlier_columns = _list_result_columns(data, key)
+    earlier_columns = _find_earlier_columns(data, key) or []
     data.obs = data.obs.drop(columns=earlier_columns, errors="ignore").assign(**columns)
     for name in (*earlier_columns, *columns):  # scanpy and squidpy cache a colour for each category.
         data.uns.pop(f"{name}_colors", None)

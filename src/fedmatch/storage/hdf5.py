@@ -7,6 +7,7 @@ library in a state that crashes the process at its exit. So HDF5 never sees an e
 import io
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +30,26 @@ def open_hdf5_file(path: Path) -> h5py.File:
             raise
     # The caller has the file open already, as in a backed AnnData. HDF5 shares that descriptor and its lock.
     return h5py.File(path, "r")
+
+
+def list_unavailable_filters(path: Path) -> list[int]:
+    """Return the ids of the filters, such as Zstandard's, that `path` uses and HDF5 lacks; none for another format."""
+    filter_ids: set[int] = set()
+
+    def add_filters(_: str, node: h5py.HLObject) -> None:
+        if isinstance(node, h5py.Dataset):
+            properties = node.id.get_create_plist()
+            filter_ids.update(properties.get_filter(index)[0] for index in range(properties.get_nfilters()))
+
+    with suppress(OSError, RuntimeError, KeyError, ValueError), open_hdf5_file(path) as file:
+        file.visititems(add_filters)
+    return sorted(filter_id for filter_id in filter_ids if not _is_filter_available(filter_id))
+
+
+def _is_filter_available(filter_id: int) -> bool:
+    with suppress(RuntimeError):  # HDF5 fails if its plugin directory does not exist.
+        return bool(h5py.h5z.filter_avail(filter_id))
+    return False
 
 
 class _DeferredErrorFile(io.FileIO):

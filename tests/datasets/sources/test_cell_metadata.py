@@ -8,7 +8,14 @@ from fedmatch.datasets.sources.base import Exclusion, SourceOptions
 from fedmatch.datasets.sources.formats import list_source_files, open_source
 from fedmatch.errors import InputError
 from tests.datasets.sources.reading import open_files, read_contents
-from tests.datasets.sources.writing import write_matrix_market
+from tests.datasets.sources.writing import (
+    CELL_COUNT,
+    MARKERS,
+    draw_columns,
+    draw_intensities,
+    write_matrix_market,
+    write_table,
+)
 
 CELLS = ["AAC-1", "ACG-1", "CCT-1"]
 TABLE = pd.DataFrame(
@@ -90,3 +97,100 @@ def test_cells_of_several_files_have_their_prefixes(tmp_path, table_path):
     pd.DataFrame({"donor": range(6)}, names).to_csv(table_path)
     with open_files([write_cells(tmp_path / name) for name in "ab"], "rna", cell_metadata=str(table_path)) as source:
         assert list(source.read_column("donor")) == list("345012")
+
+
+IDS = np.arange(1, CELL_COUNT + 1)
+DONORS = [f"P{number % 7}" for number in IDS]
+
+
+def read_donors(directory, source_columns, metadata, **options):
+    path = write_table(directory, pd.DataFrame(source_columns), draw_intensities(MARKERS))
+    metadata.to_csv(directory / "metadata.csv", index=metadata.index.name != "omitted")
+    with open_files([path], cell_metadata=str(directory / "metadata.csv"), **options) as source:
+        return list(source.read_column("donor"))
+
+
+@pytest.mark.parametrize("header", [None, "cell"])
+@pytest.mark.parametrize("keys", [range(CELL_COUNT + 20), IDS, IDS[:-1]], ids=["more", "from 1", "fewer"])
+def test_row_numbers_join_only_the_same_numbers_despite_an_exclusion(tmp_path, keys, header):
+    metadata = pd.DataFrame({"donor": np.resize([None, "P1", "P2"], len(keys))}, pd.Index(keys, name=header))
+    with pytest.raises(InputError, match=r"may denote another cell|denote other cells"):
+        read_donors(tmp_path, {}, metadata, exclusions=(Exclusion("donor", ("NA",)),))
+
+
+def test_row_numbers_join_in_any_order(tmp_path):
+    assert read_donors(tmp_path, {}, pd.DataFrame({"donor": DONORS}).sort_values("donor")) == DONORS
+
+
+def test_row_numbers_of_the_table_are_no_ids_of_a_filtered_source(tmp_path):
+    metadata = pd.DataFrame({"donor": np.resize(DONORS, 3 * CELL_COUNT)})
+    with pytest.raises(InputError, match="column cell_id"):
+        read_donors(tmp_path, {"CellID": 2 * IDS}, metadata)
+    assert read_donors(tmp_path, {"CellID": 2 * IDS}, metadata.rename_axis("cell_id"))[:2] == [DONORS[2], DONORS[4]]
+
+
+def test_numbered_repetitions_join_only_the_same_names(tmp_path):
+    names = [f"c{number % 300}{'-1' * (number >= 300)}" for number in range(CELL_COUNT + 1)]
+    barcodes = {"barcode": [name.removesuffix("-1") for name in names[:-1]]}
+    assert read_donors(tmp_path, barcodes, pd.DataFrame({"donor": DONORS}, names[:-1])) == DONORS
+    with pytest.raises(InputError, match="a further row for 'c100-1'"):
+        read_donors(tmp_path, barcodes, pd.DataFrame({"donor": [*DONORS, "P1"]}, names))
+
+
+def test_rows_of_other_files_do_not_affect_row_numbers(tmp_path):
+    paths = [write_table(tmp_path, draw_intensities(MARKERS), name=f"{name}.csv") for name in "ab"]
+    names = [f"{name}_{number}" for name in "abc" for number in range(CELL_COUNT)]
+    pd.DataFrame({"donor": 3 * DONORS}, names).to_csv(path := tmp_path / "metadata.csv")
+    with open_files(paths, cell_metadata=str(path)) as source:
+        assert list(source.read_column("donor")) == 2 * DONORS
+    pd.DataFrame({"donor": 3 * DONORS}, [*names[:-1], "b_400"]).to_csv(path)
+    with pytest.raises(InputError, match="a further row for 'b_400'"):
+        open_files(paths, cell_metadata=str(path))
+
+
+@pytest.mark.parametrize("start", [0, 1])
+@pytest.mark.parametrize("data_type", [int, float])
+def test_id_column_of_the_source_is_the_key_beside_row_numbers(tmp_path, start, data_type):
+    metadata = pd.DataFrame({"tissue": "blood", "mask": IDS.astype(data_type), "donor": DONORS}).sort_values("donor")
+    assert read_donors(tmp_path, {"mask": IDS}, metadata.set_axis(IDS - 1 + start), id_column="mask") == DONORS
+
+
+def test_row_numbers_do_not_win_against_an_unusual_column_of_ids(tmp_path):
+    metadata = pd.DataFrame({"tissue": "blood", "mask": IDS, "donor": DONORS}).sort_values("donor")
+    with pytest.raises(InputError, match="columns '', 'mask' list cell names in different rows"):
+        read_donors(tmp_path, {"CellID": IDS}, metadata.set_axis(IDS))
+    assert read_donors(tmp_path, {"CellID": IDS}, metadata.set_axis(IDS - 1)) == DONORS
+
+
+def test_ids_that_restart_in_each_image_join_with_the_image(tmp_path):
+    ids = {"fov": 1 + IDS // 150, "cell_ID": 1 + IDS % 150}
+    assert read_donors(tmp_path, ids, pd.DataFrame(ids | {"donor": DONORS})[::-1].rename_axis("omitted")) == DONORS
+
+
+def test_table_without_any_name_gets_no_advice_to_exclude(tmp_path, table_path):
+    TABLE.set_axis(list("abcd")).to_csv(table_path)
+    with pytest.raises(InputError, match=r"Correct the names, and put them in the first column$"):
+        read_contents(tmp_path, "rna", cell_metadata=str(table_path))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "cell,x,y,0,1,2,3\n" + "".join(f"{cell},{row},1,0.1,0.2,0.3,0.4\n" for row, cell in enumerate(CELLS)),
+        "NAME,x,y\nTYPE,numeric,numeric\n" + "".join(f"{cell},{row},1\n" for row, cell in enumerate(CELLS)),
+        "cell,x,y\n"
+        + "".join(f"other{row},,\n" for row in range(300))
+        + "".join(f"{cell},{row},1\n" for row, cell in enumerate(CELLS)),
+    ],
+    ids=["numeric headers", "row of types", "late coordinates"],
+)
+def test_coordinates_of_unusual_tables(tmp_path, table_path, text):
+    table_path.write_text(text)
+    assert read_contents(tmp_path, "rna", cell_metadata=str(table_path))["coordinates"] == [[0, 1], [1, 1], [2, 1]]
+
+
+def test_coordinates_of_the_table_replace_those_of_the_source(tmp_path):
+    path = write_table(tmp_path, draw_intensities(MARKERS), draw_columns(["x", "y"]))
+    pd.DataFrame({"x": IDS, "y": -IDS}).to_csv(tmp_path / "metadata.csv")
+    coordinates = read_contents(path, cell_metadata=str(tmp_path / "metadata.csv"))["coordinates"]
+    assert coordinates == np.column_stack([IDS, -IDS]).tolist()

@@ -2,6 +2,7 @@ import flowio
 import numpy as np
 import pytest
 
+from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.errors import InputError
 from tests.datasets.sources.reading import read_contents
@@ -154,3 +155,36 @@ def test_spillover_between_absent_parameters_is_ignored(tmp_path):
 def test_invalid_spillover_matrix_is_refused(tmp_path, spillover, message):
     with pytest.raises(InputError, match=message):
         read_contents(write_spillover(tmp_path, draw_intensities(MARKERS).to_numpy(), spillover))
+
+
+@pytest.mark.parametrize(("data_type", "expected"), [("I", [1, 10, 100]), ("F", [0, 256, 512])])
+def test_logarithmic_amplification_is_undone_only_for_integers(tmp_path, data_type, expected):
+    data = np.repeat([0, 256, 512], 2).astype("<u4" if data_type == "I" else "<f4").tobytes()
+    path = write_segments(tmp_path, data, DATATYPE=data_type, P1E="4,1", P1R=1024)
+    assert [row[0] for row in read_contents(path)["values"]] == expected
+    with open_source(path, "protein") as source:
+        assert any("read as linear" in warning for warning in source.warnings) == (data_type == "F")
+
+
+def test_incomplete_keywords_of_linear_floats_are_read(tmp_path):
+    path = write_segments(tmp_path, VALUES.astype("<f4").tobytes(), P1R="NA", P2E="0")
+    assert read_contents(path)["values"] == VALUES.tolist()
+    with pytest.raises(InputError, match=r"\$P1R is 'NA'"):
+        read_contents(write_segments(tmp_path, VALUES.astype("<u4").tobytes(), DATATYPE="I", P1R="NA"))
+
+
+def test_identity_matrix_does_not_hide_the_spillover_in_another_keyword(tmp_path):
+    matrices = {"SPILLOVER": "2,CD3,CD4,1,0,0,1", "SPILL": "2,CD3,CD4,1,0.5,0,1"}
+    path = write_segments(tmp_path, VALUES.astype("<f4").tobytes(), **matrices)
+    assert read_contents(path, compensate=True)["values"] == [[x, y - x / 2] for x, y in VALUES]
+
+
+@pytest.mark.parametrize("compensate", [None, True])
+def test_matrix_without_names_is_not_ignored(tmp_path, compensate):
+    path = write_segments(tmp_path, VALUES.astype("<f4").tobytes(), COMP="2,1,0.2,0,1")
+    with pytest.raises(InputError, match=r"only in \$COMP.*--no-compensate"):
+        read_contents(path, compensate=compensate)
+    assert read_contents(path, compensate=False)["values"] == VALUES.tolist()
+    path = write_segments(tmp_path, VALUES.astype("<f4").tobytes(), COMP="2,1.0,0.0,0,1")
+    with open_source(path, "protein", SourceOptions(compensate=compensate)) as source:
+        assert any("no effect" in warning for warning in source.warnings) == bool(compensate)

@@ -161,14 +161,6 @@ def test_fcs_channels_without_markers_are_dropped(tmp_path):
     assert contents["values"] == (COUNTS[:, [1, 4]] / [1, 2]).tolist()
 
 
-def test_fcs_logarithmic_amplification_is_undone(tmp_path):
-    path = tmp_path / "data.fcs"
-    with path.open("wb") as file:
-        flowio.create_fcs(file, [0, 256, 512], ["FL1"], ["CD4"], {"p1r": "1024"})
-    path.write_bytes(path.read_bytes().replace(b"P1E/0,0", b"P1E/4,1"))
-    assert read_contents(path)["values"] == [[1], [10], [100]]
-
-
 @pytest.mark.parametrize(
     ("name", "message"),
     [

@@ -137,7 +137,8 @@ def test_log1p_record_of_scanpy_applies_unless_the_values_contradict_it(tmp_path
     cells.uns["log1p"], cells.layers["other"] = {"base": 2}, INTENSITIES / 1000
     with open_files([write_h5ad(tmp_path, cells)], layer="other") as source, pytest.raises(AmbiguousScaleError):
         infer_value_scale(source)
-    with open_files([tmp_path / "cells.h5ad"]) as source:
+    del cells.layers["other"]
+    with open_files([write_h5ad(tmp_path, cells)]) as source:
         if expected_scale:
             assert infer_value_scale(source) == expected_scale
         else:

@@ -36,6 +36,8 @@ _MAX_LOG_RATIO_DEVIATION = 0.15
 It is not 0, because markers may have been dropped.
 """
 _MAX_FIT_ENTRIES = 2**23
+_MIN_VARIANCE = 1e-70
+"""The inverse of a much smaller deviation is infinite as a float32."""
 
 
 class Normalization(NamedTuple):
@@ -73,7 +75,7 @@ class FeatureMoments(NamedTuple):
 
     @property
     def is_constant(self) -> Array:
-        return self.variances <= 1e-10 * self.means * self.means
+        return self.variances <= np.maximum(1e-10 * self.means * self.means, _MIN_VARIANCE)
 
 
 @compile_kernel

@@ -22,6 +22,8 @@ from fedmatch.errors import InputError
 from fedmatch.numerics.kernels import compile_kernel
 
 _MAX_MODEL_CELLS = 150_000
+_MAX_TRANSFORMED_VALUE = 1e12
+"""No logarithm comes near it, and sums of its squares fit into a float32."""
 _MAX_MODEL_ENTRIES = 48_000_000
 _ENTRIES_PER_MODEL_BLOCK = 2**19
 
@@ -98,6 +100,8 @@ def _check_values(block: Block, first_row: int, source: CellSource, value_scale:
         entry, cause = np.argmin(np.isfinite(block.values)), "NaN or infinite values"
     elif value_scale == "counts" and minimum < 0:
         entry, cause = np.argmax(block.values < 0), "negative counts"
+    elif value_scale in ("log", "scaled") and max(maximum, -minimum) > _MAX_TRANSFORMED_VALUE:
+        entry, cause = np.argmax(np.abs(block.values)), f"values that are too large for the scale {value_scale}"
     else:
         return
     row = first_row + np.searchsorted(block.offsets, entry, side="right")

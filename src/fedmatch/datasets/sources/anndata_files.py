@@ -3,7 +3,7 @@
 import re
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +15,14 @@ import zarr
 from anndata.io import read_elem
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext, combine_coordinates, list_names
+from fedmatch.datasets.sources.cell_file import (
+    Column,
+    MatrixFile,
+    ReadContext,
+    combine_coordinates,
+    list_names,
+    select_gene_id,
+)
 from fedmatch.datasets.sources.columns import (
     MAX_USUAL_PANEL_SIZE,
     are_markers,
@@ -30,7 +37,8 @@ from fedmatch.datasets.sources.feature_types import (
     is_type_column,
     merge_types,
 )
-from fedmatch.datasets.sources.matrices import CsrMatrix, DenseMatrix, Matrix, densify, transpose_matrix
+from fedmatch.datasets.sources.matrices import CsrMatrix, DenseMatrix, Matrix, densify, sample_blocks, transpose_matrix
+from fedmatch.datasets.sources.scale import may_own_log_metadata
 from fedmatch.datasets.sources.spatial_shapes import read_shape_centroids
 from fedmatch.datasets.sources.vocabulary import find_coordinate_columns
 from fedmatch.datasets.sources.zarr_chunks import check_chunks
@@ -46,9 +54,11 @@ _SYMBOL_COLUMNS = (
 _MARKER_COLUMN = re.compile(
     r"(markers?|target|antigen|antibody|protein|stain|channel|clean_target)(_?name)?|\$?pns|desc|name"
 )
+_GENE_ID_COLUMN = re.compile(r"(gene|feature|ensembl(_gene)?)_?ids?|ensembl|id", re.IGNORECASE)
 _MIN_GENE_SHARE = 0.75
 """The share of gene symbols from which a column lists genes. Many markers are named like their gene too."""
 _ROWS_PER_READ = 2**20
+_MAX_COMPARED_BLOCK_SIZE, _COMPARED_BLOCK_ENTRIES = 64, 2**18
 _COORDINATE_KEYS = ("spatial", "X_spatial")
 _SHAPE_KEYS = ("region_key", "instance_key")
 _SIDE_KEYS = {
@@ -58,8 +68,6 @@ _SIDE_KEYS = {
     "rna": re.compile(r".*(rna|gex|gene)", re.IGNORECASE),
 }
 _DERIVED_TABLE = re.compile(r"activit|atac|score|predict|imput", re.IGNORECASE)
-_RESULT_KEY = "match_imputed"
-"""The partner's genes in an annotated object. Their symbols are the names of known markers too."""
 _UNPROCESSED_KEY = re.compile(r"(protein|prot|adt)(_expression|_counts)?", re.IGNORECASE)
 
 
@@ -70,6 +78,10 @@ def is_input_key(key: str) -> bool:
 
 def _is_group(element: Any) -> bool:
     return not hasattr(element, "shape")
+
+
+def _is_frame(element: Any) -> bool:
+    return _is_group(element) and "indptr" not in element
 
 
 def _decode_text(value: object) -> str:
@@ -218,7 +230,6 @@ class AnnDataFile(MatrixFile):
         self._variables = self._read_frames()
         self._matrix_key = self._choose("matrix", lambda: self._select_matrix(layer))
         self.details["matrix"] = self._matrix_key
-        self.has_log_metadata = self._matrix_key == "X" and "log1p" in self._list_elements("uns")
         if self._matrix_key.startswith("obsm/"):
             self.columns = [Column(name) for name in self._read_obsm_names()]
         else:
@@ -236,6 +247,18 @@ class AnnDataFile(MatrixFile):
     @property
     def _group(self) -> Any:
         return self._root[self._table_key] if self._table_key else self._root
+
+    def has_log_metadata(self) -> bool:
+        """scanpy writes the same uns["log1p"] for X and for any layer."""
+        if self._matrix_key != "X" or "log1p" not in self._list_elements("uns"):
+            return False
+        block_size = max(1, min(_MAX_COMPARED_BLOCK_SIZE, _COMPARED_BLOCK_ENTRIES // len(self.columns)))
+
+        def sample_rows(matrix: Matrix) -> Array:
+            return np.concatenate(list(map(densify, sample_blocks(matrix, block_size))))
+
+        layers = (self._open_element(f"layers/{name}", np.float32) for name in self._list_elements("layers"))
+        return not any(may_own_log_metadata(sample_rows(layer), sample_rows(self._matrix)) for layer in layers)
 
     def _check_chunks(self) -> None:
         element = self._group[self._matrix_key]
@@ -315,9 +338,11 @@ class AnnDataFile(MatrixFile):
         return frame.names if frame else ()
 
     def _holds_proteins(self, key: str) -> bool:
-        return key != _RESULT_KEY and (
-            bool(_SIDE_KEYS["protein"].match(key)) or are_markers(self._get_obsm_columns(key))
-        )
+        """The imputed genes and the embedding of a result, under any key, can be named like proteins."""
+        result_columns = (f"{key.removeprefix('X_')}_{suffix}" for suffix in ("pair", "label_score"))
+        if key.endswith("_imputed") or (key.startswith("X_") and not set(result_columns).isdisjoint(self._obs.names)):
+            return False
+        return bool(_SIDE_KEYS["protein"].match(key)) or are_markers(self._get_obsm_columns(key))
 
     def _has_only_genes(self, variables: Frame, protein_keys: list[str]) -> bool:
         if "protein" in map(get_feature_side, self._read_types(variables)):
@@ -366,8 +391,7 @@ class AnnDataFile(MatrixFile):
         return keys[layer or "X"]
 
     def _get_obsm_frame(self, key: str) -> Frame | None:
-        element = self._group[key]
-        return self._open_frame(key) if _is_group(element) and "indptr" not in element else None
+        return self._open_frame(key) if _is_frame(self._group[key]) else None
 
     def _read_obsm_names(self) -> list[str]:
         if frame := self._get_obsm_frame(self._matrix_key):
@@ -436,18 +460,26 @@ class AnnDataFile(MatrixFile):
         keys, types = self._read_strings(variables), self._read_types(variables)
         is_panel = self.context.side != "rna" and len(keys) <= MAX_USUAL_PANEL_SIZE
         column = self._choose("names", lambda: self._select_name_column(variables, is_panel))
+        id_column = next((name for name in variables.names if _GENE_ID_COLUMN.fullmatch(name)), None)
+        gene_ids = list(map(select_gene_id, zip(keys, self._read_strings(variables, id_column), strict=True)))
         if not column:
-            return [Column(key, feature_type=feature_type) for key, feature_type in zip(keys, types, strict=True)]
+            return [
+                Column(key, feature_type=feature_type, gene_id=gene_id)
+                for key, feature_type, gene_id in zip(keys, types, gene_ids, strict=True)
+            ]
         self.details["feature names"] = f"var[{column!r}]"
         names = ["" if name in self._missing_names else name.strip() for name in self._read_strings(variables, column)]
         return [
-            Column(name or key, detector=key if is_panel else "", feature_type=feature_type)
-            for key, name, feature_type in zip(keys, names, types, strict=True)
+            Column(name or key, detector=key if is_panel else "", feature_type=feature_type, gene_id=gene_id)
+            for key, name, feature_type, gene_id in zip(keys, names, types, gene_ids, strict=True)
         ]
 
     def _open_matrix(self, dtype: type[np.floating]) -> Matrix:
-        element = self._group[self._matrix_key]
-        if self._matrix_key.startswith("obsm/") and (frame := self._get_obsm_frame(self._matrix_key)):
+        return self._open_element(self._matrix_key, dtype)
+
+    def _open_element(self, key: str, dtype: type[np.floating]) -> Matrix:
+        element = self._group[key]
+        if key.startswith("obsm/") and (frame := self._get_obsm_frame(key)):
             values = np.stack([np.asarray(frame.read_column(name), dtype) for name in frame.names], 1)
             return DenseMatrix(lambda: values, dtype)
         shape, expected_shape = _get_shape(element), (self._obs.count_rows(), len(self.columns))
@@ -455,7 +487,7 @@ class AnnDataFile(MatrixFile):
             raise InputError(f"the matrix has shape {shape}, but obs and var describe {expected_shape}")
 
         def open_element(*names: str) -> Any:
-            return self._group["/".join([self._matrix_key, *names])]
+            return self._group["/".join([key, *names])]
 
         # Unlike an HDF5 dataset, a Zarr array keeps no file open.
         open_dataset = open_element if self._store is None else cache(open_element)
@@ -531,28 +563,43 @@ class AnnDataFile(MatrixFile):
         self.details["coordinates"] = list_names(name for axis in axes for name in axis)
         return combine_coordinates(columns)
 
-    def read_coordinates(self) -> Array | None:
-        if self._spatial is not None:
-            return self._spatial[:, :2]
-        for key in (f"obsm/{key}" for key in _COORDINATE_KEYS if key in self._list_elements("obsm")):
-            frame = self._get_obsm_frame(key)
+    def _read_object_coordinates(self, group: Any, obs: Frame) -> Array | None:
+        """Return the coordinates in the obsm or the `obs` of `group`: a table, or the root of a MuData file."""
+        obsm = group["obsm"] if "obsm" in group and _is_group(group["obsm"]) else {}
+        for key in filter(obsm.__contains__, _COORDINATE_KEYS):
+            element = obsm[key]
+            frame = Frame(partial(obsm.__getitem__, key)) if _is_frame(element) else None
             if frame and (coordinates := self._read_frame_coordinates(frame)) is not None:
                 return coordinates
-            self.details["coordinates"] = key
-            if self._checks_chunks and not frame and not _is_group(self._group[key]):
-                check_chunks(self.path, self._group[key], (0, 1))  # A third axis may well be zero.
+            self.details["coordinates"] = f"obsm/{key}"
+            if self._checks_chunks and not _is_group(element):
+                check_chunks(self.path, element, (0, 1))  # A third axis may well be zero.
             values = (
                 np.column_stack([self._read_checked_column(frame, name) for name in frame.names[:2]])
                 if frame
-                else densify(read_elem(self._group[key]))
+                else densify(read_elem(element))
             )
             try:
                 data_type = np.float32 if values.dtype == np.float32 else np.float64
-                return values[:, :2].astype(data_type, copy=False).reshape(self._obs.count_rows(), 2)
+                return values[:, :2].astype(data_type, copy=False).reshape(obs.count_rows(), 2)
             except (IndexError, ValueError) as error:
-                raise InputError(f"{key} does not hold the numbers x and y for each cell") from error
-        coordinates = self._read_frame_coordinates(self._obs)
-        return self._read_shape_coordinates() if coordinates is None else coordinates
+                raise InputError(f"obsm/{key} does not hold the numbers x and y for each cell") from error
+        return self._read_frame_coordinates(obs)
+
+    def read_coordinates(self) -> Array | None:
+        if self._spatial is not None:
+            return self._spatial[:, :2]
+        if (coordinates := self._read_object_coordinates(self._group, self._obs)) is not None:
+            return coordinates
+        return self._read_shape_coordinates() if self._shared_obs is None else self._read_shared_coordinates()
+
+    def _read_shared_coordinates(self) -> Array | None:
+        """The coordinates are common to all modalities, so a MuData file may have them at its root."""
+        assert self._shared_obs is not None
+        if (coordinates := self._read_object_coordinates(self._root, self._shared_obs)) is None:
+            return None
+        rows = self._find_shared_rows(self._shared_obs)
+        return np.where(rows[:, None] < 0, np.nan, coordinates[rows])
 
     def _read_shape_coordinates(self) -> Array | None:
         if not (self._table_key and self._group.attrs.get("region_key")):

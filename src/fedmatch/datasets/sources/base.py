@@ -121,8 +121,6 @@ class CellSource(ABC):
     cell_count: int
     column_names: tuple[str, ...]
     """Per-cell annotations that `read_column` accepts."""
-    has_log_metadata = False
-    """Whether every file records that a logarithm was applied to the matrix."""
     has_positional_names = False
     """Whether some cell names depend on their rows' positions. It is known once the names have been read."""
 
@@ -138,6 +136,10 @@ class CellSource(ABC):
     def get_file_rows(self) -> dict[str, range]:
         """Return the cells of each file."""
         return {"": range(self.cell_count)}
+
+    def has_log_metadata(self) -> bool:
+        """Whether every file records that a logarithm was applied to the matrix."""
+        return False
 
     def get_assumed_scales(self) -> set[ValueScale]:
         """Return the scales that the files' readers have assumed, if the values that they return depend on them."""

@@ -23,9 +23,10 @@ from fedmatch.datasets.sources.matrices import (
     sample_blocks,
 )
 from fedmatch.datasets.sources.text import Text
+from fedmatch.links.table import is_ensembl_id
 from fedmatch.protocol.spec import Side
 
-CURRENT_RULES = {"rules": "0.5"}
+CURRENT_RULES = {"rules": "0.6"}
 """The choice that distinguishes an interpretation from those which only the migration can read."""
 _SAMPLE_BLOCK_SIZE = 256
 _MAX_LISTED_NAMES = 10
@@ -42,7 +43,9 @@ class Column(NamedTuple):
     detector: str = ""
     feature_type: str = ""
     is_repeated: bool = False
-    """Whether it belongs to a row index that gives several rows one name."""
+    """Whether it could hold cell ids, but gives several of the first rows of one image the same name."""
+    gene_id: str = ""
+    """The Ensembl id, which tells apart two genes with one symbol."""
 
     @property
     def label(self) -> str:
@@ -69,6 +72,11 @@ def list_names(names: Iterable[object]) -> str:
     names = list(names)
     omitted = f" and {len(names) - _MAX_LISTED_NAMES:,} more" if len(names) > _MAX_LISTED_NAMES else ""
     return ", ".join(map(repr, names[:_MAX_LISTED_NAMES])) + omitted or "none"
+
+
+def select_gene_id(names: Iterable[str]) -> str:
+    """Return the Ensembl id among the `names` of one feature, or ""."""
+    return next((name for name in names if name.startswith("ENS") and is_ensembl_id(name)), "")
 
 
 def combine_coordinates(axes: Sequence[Sequence[Array]]) -> Array:
@@ -98,7 +106,6 @@ class CellFile(ABC):
     format_name: str
     is_table = False
     """Whether the format keeps features and annotations in the same kind of column."""
-    has_log_metadata = False
     columns: list[Column]
     annotation_names: tuple[str, ...] = ()
     """The annotations that the format keeps apart from `columns`."""
@@ -108,6 +115,13 @@ class CellFile(ABC):
         self.details: dict[str, str] = {}
         """How the file was interpreted, for display."""
         self.warnings: list[str] = []
+
+    def has_log_metadata(self) -> bool:
+        """Whether the file records that a logarithm was applied to the very matrix that is read."""
+        return False
+
+    def check_header(self) -> None:  # noqa: B027
+        """Raise InputError if the names of `columns` cannot be those of features."""
 
     def _choose(self, key: str, infer_choice: Callable[[], str]) -> str:
         """Return the stored choice `key`, or else infer and record it. This is for what the format does not specify."""

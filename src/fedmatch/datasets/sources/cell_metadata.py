@@ -1,4 +1,11 @@
-"""A table of further annotations, whose rows are attached to a source's cells by name."""
+"""A table of further annotations, whose rows are attached to a source's cells by name.
+
+A position denotes another cell once a row has been deleted, or if it counts from another start. So positions, on either
+side, join only if both sides have the same ones.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pandas as pd
@@ -9,52 +16,161 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.sources.annotations import encode_text
 from fedmatch.datasets.sources.cell_file import combine_coordinates, list_names, number_duplicates
 from fedmatch.datasets.sources.cell_tables import CellTable
+from fedmatch.datasets.sources.row_numbers import ROW_NUMBER_HEADER, are_row_numbers
 from fedmatch.datasets.sources.vocabulary import find_coordinate_columns, find_id_columns
 from fedmatch.errors import InputError
 
+_PROBE_NAME_COUNT = 64
+
+
+class CellNames(NamedTuple):
+    """The names of a source's cells, before any exclusion."""
+
+    values: pa.Array
+    id_columns: tuple[str, ...]
+    """The source's columns whose values, joined by underscores, are the names. Empty if there are no such columns."""
+    positional_prefixes: tuple[str, ...]
+    """The names with one of these prefixes depend on their rows' positions."""
+
+
+class Key(NamedTuple):
+    """Columns of the table that may hold the cell names."""
+
+    indices: tuple[int, ...]
+    values: pa.Array
+    rows: pa.Array
+    """The first row of each cell, or null."""
+
+    @property
+    def has_matches(self) -> bool:
+        return bool(self.rows.null_count < len(self.rows))
+
+    def find_repeated_name(self) -> str | None:
+        counts = pc.value_counts(self.values.drop_null())
+        return next(iter(counts.field("values").filter(pc.greater(counts.field("counts"), 1))[:1].to_pylist()), None)
+
+
+def _remove_zero_fraction(values: pa.Array) -> pa.Array:
+    """pandas converts integers to floats for one missing value, or for a row of mixed types."""
+    return pc.replace_substring_regex(values, r"^(\d+)\.0$", r"\1")
+
 
 class CellMetadata:
-    def __init__(self, table: CellTable, cell_names: pa.Array) -> None:
-        self._table, self.path = table, table.path
-        names = [column.name for column in table.columns]
-        indices = [index for index, column in enumerate(table.columns) if column.content != "binary"]
-        # R and pandas can write row numbers before the names, so the column that names the most cells is the key.
-        candidates = dict.fromkeys([*find_id_columns(names), *indices[:2], *indices[-1:]])
-        keys = {index: table.read_all_rows(index, pa.string()) for index in candidates}
-        rows = {index: pc.index_in(cell_names, values) for index, values in keys.items()}
-        key_index = min(rows, key=lambda index: rows[index].null_count)
-        self._rows, self._keys = rows[key_index], keys[key_index].drop_null()
-        matches = [index for index in rows if rows[index].null_count < len(cell_names)]
-        unique = [index for index in matches if pc.count_distinct(keys[index]).as_py() == len(keys[index].drop_null())]
-        if matches and key_index not in unique:
-            name = next(item["values"] for item in pc.value_counts(self._keys).to_pylist() if item["counts"] > 1)
+    def __init__(self, table: CellTable, cell_names: CellNames) -> None:
+        self._table, self.path, self._cell_names = table, table.path, cell_names
+        self._headers = [column.name for column in table.columns]
+        self._indices = [index for index, column in enumerate(table.columns) if column.content != "binary"]
+        self._key = self._select_key()
+        self.key_description = list_names(self._headers[index] for index in self._key.indices)
+        unique_headers = number_duplicates(self._headers)
+        self.columns = {
+            unique_headers[index]: index
+            for index in self._indices
+            if index not in self._key.indices and self._headers[index]
+        }
+
+    def _read_key(self, *indices: int) -> Key:
+        columns, names = [self._table.read_all_rows(index, pa.string()) for index in indices], self._cell_names.values
+        if any(self._table.columns[index].content in ("numbers", "index") for index in indices):
+            columns, names = list(map(_remove_zero_fraction, columns)), _remove_zero_fraction(names)
+        values = pc.binary_join_element_wise(*columns, "_")
+        return Key(indices, values, pc.index_in(names, values))
+
+    def _list_usual_key_columns(self) -> list[int]:
+        """R and pandas can write row numbers before the names."""
+        return list(dict.fromkeys([*find_id_columns(self._headers), *self._indices[:2], *self._indices[-1:]]))
+
+    def _search_keys(self, indices: Iterable[int]) -> list[Key]:
+        """Return those of the columns `indices` that list all of some evenly spaced cell names."""
+        names = self._cell_names.values
+        probe = pc.unique(names[:: 1 + len(names) // _PROBE_NAME_COUNT])
+        return [self._read_key(index) for index in self._table.find_columns_with(probe, indices)]
+
+    def _is_position(self, key: Key) -> bool:
+        return bool(ROW_NUMBER_HEADER.fullmatch(self._headers[key.indices[0]])) and are_row_numbers(key.values)
+
+    def _select_key(self) -> Key:
+        id_columns = self._cell_names.id_columns
+        if id_columns and all(name in self._headers and not ROW_NUMBER_HEADER.fullmatch(name) for name in id_columns):
+            id_key = self._read_key(*map(self._headers.index, id_columns))
+            if id_key.has_matches and id_key.find_repeated_name() is None:
+                return id_key
+            keys = [id_key, *map(self._read_key, self._list_usual_key_columns())]
+            return self._compare_keys([id_key, *(key for key in keys[1:] if not self._is_position(key))])
+        keys = list(map(self._read_key, usual_indices := self._list_usual_key_columns()))
+        if not any(key.rows.null_count == 0 and not self._is_position(key) for key in keys):
+            keys += self._search_keys(index for index in self._indices if index not in usual_indices)
+        shifted = [key for key in keys if self._is_position(key) and not key.values.equals(self._cell_names.values)]
+        keys = [key for key in keys if all(key is not other for other in shifted)]
+        if any(key.has_matches for key in shifted) and not any(
+            key.has_matches and key.find_repeated_name() is None for key in keys
+        ):
+            raise InputError(
+                f"its column {self._headers[shifted[0].indices[0]]!r} numbers its rows from {shifted[0].values[0]} to "
+                f"{shifted[0].values[-1]}, but the source has {len(self._cell_names.values):,} cells with names like "
+                f"{self._cell_names.values[:3].to_pylist()}, so a number may denote another cell. Give the table a "
+                "column cell_id with the name of each cell"
+            )
+        return self._compare_keys(keys or shifted)
+
+    def _compare_keys(self, keys: Sequence[Key]) -> Key:
+        """Return the one of `keys` that names the most cells, unless another contradicts it."""
+        best = min(keys, key=lambda key: key.rows.null_count)
+        if best.has_matches and (name := best.find_repeated_name()) is not None:
             raise InputError(f"it has several rows for the cell {name!r}")
-        if any(pc.any(pc.not_equal(rows[index], self._rows)).as_py() for index in unique):
-            columns = list_names(names[index] for index in unique)
+        unique = [key for key in keys if key is best or (key.has_matches and key.find_repeated_name() is None)]
+        if any(pc.any(pc.not_equal(key.rows, best.rows)).as_py() for key in unique):
+            columns = list_names(self._headers[index] for key in unique for index in key.indices)
             raise InputError(f"its columns {columns} list cell names in different rows; keep only the right one")
-        self._cell_names = cell_names
-        unique_names = number_duplicates(names)
-        self.columns = {unique_names[index]: index for index in indices if index != key_index and names[index]}
+        return best
+
+    def check_positions(self) -> None:
+        """Raise InputError unless the table has exactly the positional names of the source."""
+        if not (self._cell_names.positional_prefixes and self._key.has_matches):
+            return
+        is_unused = np.ones(len(self._key.values), bool)
+        is_unused[self._key.rows.drop_null().to_numpy()] = False
+        differences = {
+            "no row": self._cell_names.values.filter(self._key.rows.is_null()),
+            "a further row": self._key.values.filter(is_unused).drop_null(),
+        }
+        for difference, names in differences.items():
+            for prefix in self._cell_names.positional_prefixes if len(names) else ():
+                if examples := names.filter(pc.starts_with(names, prefix))[:1].to_pylist():
+                    raise InputError(
+                        f"it has {difference} for {examples[0]!r}, but the source's cell names are row numbers or "
+                        "numbered repetitions, which denote other cells after a deletion of rows or a count from "
+                        f"another start. List exactly the source's {len(self._cell_names.values):,} cells, from "
+                        f"{self._cell_names.values[0].as_py()!r} on and with empty fields for unannotated ones, or "
+                        "give both files a column of unique ids"
+                    )
 
     def check_complete(self, rows: Array | None) -> None:
         """Raise InputError unless the table lists each of the cells `rows`; None means all."""
-        missing_rows = np.flatnonzero(self._rows.is_null())
+        missing_rows = np.flatnonzero(self._key.rows.is_null())
         if len(missing_rows := missing_rows if rows is None else np.intersect1d(missing_rows, rows)):
-            name = self._cell_names[missing_rows[0]].as_py()
-            # An exclusion would hide that the table numbers the cells from 1, and the source from 0.
+            name = self._cell_names.values[missing_rows[0]].as_py()
             advice = f", or leave those cells out with --exclude '{next(iter(self.columns), 'COLUMN')}=NA'"
             raise InputError(
                 f"it has no row for {len(missing_rows):,} cells, such as {name!r}; its names are like "
-                f"{self._keys[:3].to_pylist()}. Correct the names{'' if name.isdigit() else advice}"
+                f"{self._key.values.drop_null()[:3].to_pylist()}. Correct the names"
+                f"{advice if self._key.has_matches else ', and put them in the first column'}"
             )
 
+    def _read_text(self, index: int) -> pa.Array:
+        return self._table.read_all_rows(index, pa.string()).take(self._key.rows)
+
     def read_column(self, name: str) -> pd.Categorical:
-        return encode_text([self._table.read_all_rows(self.columns[name], pa.string()).take(self._rows)])
+        return encode_text([self._read_text(self.columns[name])])
+
+    def _find_coordinate_columns(self) -> list[list[int]]:
+        is_numeric = [column.content in ("numbers", "missing") for column in self._table.columns]
+        return find_coordinate_columns([name * flag for name, flag in zip(self._headers, is_numeric, strict=True)])
 
     def read_coordinates(self) -> Array | None:
-        names = [column.name if column.content == "numbers" else "" for column in self._table.columns]
+        """Only the cells' rows must hold numbers. Some portals write the columns' types in the first row."""
         axes = [
-            [np.asarray(self._table.read_all_rows(index, pa.float64()).take(self._rows)) for index in axis]
-            for axis in find_coordinate_columns(names)
+            [self._table.parse_numbers(index, self._read_text(index)) for index in axis]
+            for axis in self._find_coordinate_columns()
         ]
-        return combine_coordinates(axes) if axes else None
+        return None if not axes or np.isnan(coordinates := combine_coordinates(axes)).all() else coordinates

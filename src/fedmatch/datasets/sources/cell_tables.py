@@ -20,7 +20,7 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import CellFile, Column, ReadContext
 from fedmatch.datasets.sources.matrices import Matrix, StoredArray, TemporaryDenseMatrix, collect_rows
 from fedmatch.datasets.sources.text import TemporaryText, Text
-from fedmatch.datasets.sources.vocabulary import find_id_columns
+from fedmatch.datasets.sources.vocabulary import find_id_columns, is_field_name
 from fedmatch.delimited import (
     MISSING_VALUES,
     NO_BREAK_SPACE,
@@ -79,6 +79,19 @@ class CellTable(CellFile):
             self.columns[index] = self.columns[index]._replace(
                 content=content, is_repeated=len(set(labels)) < len(labels)
             )
+
+    def _mark_repeated_ids(self, sample: Sequence[Sequence[str]]) -> None:
+        """Mark the columns that are named like a cell id, but repeat a value within one image in `sample`."""
+        names = [column.name for column in self.columns]
+        for index in find_id_columns(names):
+            if self.columns[index].content != "index" and len(set(sample[index])) < len(sample[index]):
+                fields = [
+                    values
+                    for column, values in zip(self.columns, sample, strict=True)
+                    if len(values) == len(sample[index]) and (column.content == "index" or is_field_name(column.name))
+                ]
+                is_repeated = len(set(zip(sample[index], *fields, strict=True))) < len(sample[index])
+                self.columns[index] = self.columns[index]._replace(is_repeated=is_repeated)
 
     def sample_columns(self, indices: list[int]) -> Array:
         row_count = min(_MAX_SCANNED_ROW_COUNT, _MAX_SCANNED_ENTRIES // len(indices))
@@ -166,6 +179,24 @@ class CellTable(CellFile):
         parts = [batch[index] for batch in self._read_batches({index: data_type})]
         return pa.chunked_array(parts, data_type).combine_chunks()
 
+    def find_columns_with(self, values: pa.Array, indices: Iterable[int]) -> list[int]:
+        """Return those of the columns `indices` that have each of the distinct `values` in some row."""
+        found: dict[int, set[str]] = {index: set() for index in indices}
+        for batch in self._read_batches(dict.fromkeys(found, pa.string())) if found else ():
+            for index, text in batch.items():
+                found[index].update(pc.unique(text.filter(pc.is_in(text, values))).to_pylist())
+        return [index for index in found if len(found[index]) == len(values)]
+
+    def _get_decimal_mark(self, numeric_indices: list[int]) -> str:
+        return "."
+
+    def parse_numbers(self, index: int, text: pa.Array) -> Array:
+        """Return the numbers in `text`, which has values of the column `index`, with NaN for a missing one."""
+        try:
+            return np.asarray(pc.replace_substring(text, self._get_decimal_mark([index]), ".").cast(pa.float64()))
+        except pa.ArrowInvalid as error:
+            raise InputError(f"column {self.columns[index].name!r}: {error}") from error
+
     def read_numbers(self, index: int) -> Array:
         if index not in self._numbers:
             return self.read_all_rows(index, pa.float64()).to_numpy(zero_copy_only=False)[self._is_cell]
@@ -230,7 +261,8 @@ class ParquetTable(CellTable):
         schema = pyarrow.parquet.read_schema(path)
         # pandas stores an index as a column, or describes it as a range.
         index_columns = (schema.pandas_metadata or {}).get("index_columns", [])
-        self._index_range = next((item for item in index_columns if isinstance(item, dict)), None)
+        ranges = (range(item["start"], item["stop"], item["step"]) for item in index_columns if isinstance(item, dict))
+        self._index_range = next(filter(self._is_valid_index, ranges), None)
         self._names, self.columns = schema.names, [Column(name, "binary") for name in schema.names]
         scalars = [index for index, field in enumerate(schema) if not _is_nested_or_binary(field.type)]
         head = self._read_head(dict.fromkeys(scalars, pa.string()), 200) if scalars else {}
@@ -246,7 +278,12 @@ class ParquetTable(CellTable):
             )
         self._scalar_indices = scalars
         self._describe_index([index for index in scalars if schema.names[index] in index_columns], sample)
+        self._mark_repeated_ids(sample)
         self.columns = _name_halo_dyes(self.columns, sample)
+
+    def _is_valid_index(self, index_range: range) -> bool:
+        """Arrow keeps the description of a range when it filters the rows."""
+        return bool(len(index_range) == pyarrow.parquet.read_metadata(self.path).num_rows)
 
     def _read_batches(self, column_types: Mapping[int, pa.DataType]) -> Iterator[dict[int, pa.Array]]:
         names = {index: self._names[index] for index in column_types}
@@ -258,7 +295,7 @@ class ParquetTable(CellTable):
     def read_cell_names(self) -> pa.Array | None:
         if self._index_range is None:
             return None
-        numbers = self._index_range["start"] + self._index_range["step"] * np.flatnonzero(self._is_cell)
+        numbers = self._index_range.start + self._index_range.step * np.flatnonzero(self._is_cell)
         self.details["cell ids"] = "the data frame's index"
         return pa.array(numbers).cast(pa.string())
 
@@ -368,7 +405,12 @@ class TextTable(CellTable):
         self._describe_index(
             list(takewhile(lambda index: not names[index] and sample[index], range(len(names)))), sample
         )
+        self._mark_repeated_ids(sample)
         self.details = {"delimiter": repr(self._delimiter), "header line": str(self._header_line)}
+
+    def check_header(self) -> None:
+        if sum(is_number(column.name) for column in self.columns) > len(self.columns) / 2:
+            raise InputError(f"it has no header row: line {self._header_line} holds numbers instead of names")
 
     def prefetch_text(self, indices: Sequence[int]) -> None:
         with suppress(InputError):  # `read_text` reports it for the column that causes it.
@@ -377,8 +419,6 @@ class TextTable(CellTable):
     def _align_header(self, layout: Layout) -> list[str]:
         """Return the header, extended if every row has a leading name (R's write.table) or a trailing delimiter."""
         names, rows = layout.header.fields, [row.fields for row in layout.sample]
-        if sum(map(is_number, names)) > len(names) / 2:
-            raise InputError(f"it has no header row: line {layout.header.line_number} holds numbers instead of names")
         if not rows or any(len(row) != len(names) + 1 for row in rows):
             return names
         if any(row[-1] for row in rows):
@@ -427,6 +467,10 @@ class TextTable(CellTable):
             message = re.sub(
                 r"CSV column #(\d+)", lambda match: f"column {self.columns[int(match[1])].name!r}", str(error)
             )
+            if "invalid UTF8" in message:
+                message += "; save the file as 'CSV UTF-8'"
+            elif re.search(r"invalid value '[-+]?\d*[.,]\d+(e[-+]?\d+)?'", message, re.IGNORECASE):
+                message += "; if all numbers have that decimal mark, state it with --decimal-mark"
             raise InputError(message) from error
 
     def _clean_text(self, values: pa.Array) -> pa.Array:

@@ -21,11 +21,13 @@ from fedmatch.datasets.sources.feature_types import (
 )
 from fedmatch.datasets.sources.genes import SPELLING_REASON, check_gene_columns, classify_genes, extract_symbols
 from fedmatch.datasets.sources.markers import Assignment, classify_markers
+from fedmatch.datasets.sources.row_numbers import ROW_NUMBER_HEADER
 from fedmatch.datasets.sources.vocabulary import (
     find_coordinate_columns,
     find_id_columns,
     is_annotation_among_genes,
     is_annotation_name,
+    is_cell_id_name,
 )
 from fedmatch.delimited import NO_BREAK_SPACE
 from fedmatch.errors import InputError
@@ -158,16 +160,24 @@ def _find_id_column(columns: Sequence[Column], id_column: str | None, sample_col
         if id_column not in names:
             raise InputError(f"it has no id column {id_column!r}")
         return names.index(id_column)
-    indices = [index for index, column in enumerate(columns) if column.content == "index"][::-1]
-    for index in sorted([*indices, *find_id_columns(names)], key=lambda index: columns[index].is_repeated):
-        if columns[index].content == "missing":
-            continue
-        # "label" is a cell's number in a mask, or else its class.
-        if not names[index].lower().endswith("label") or columns[index].content in ("keys", "index"):
-            return index
-        if columns[index].content == "numbers" and np.median(np.diff(sample_columns([index])[:, 0], prepend=0)) > 0:
-            return index
-    return 0 if columns[0].content == "keys" else None
+
+    def is_candidate(index: int) -> bool:
+        """A "label" is a cell's number in a mask, or else its class."""
+        content = columns[index].content
+        if not names[index].lower().endswith("label") or content in ("keys", "index"):
+            return content != "missing"
+        return content == "numbers" and bool(np.median(np.diff(sample_columns([index])[:, 0], prepend=0)) > 0)
+
+    levels = [index for index, column in enumerate(columns) if column.content == "index"][::-1]
+    candidates = list(filter(is_candidate, [*levels, *find_id_columns(names)])) + [0] * (columns[0].content == "keys")
+    if candidates and columns[first := candidates[0]].is_repeated and is_cell_id_name(names[first]):
+        # The row numbers of a data frame identify the cells less well than the ids, even if those repeat.
+        candidates = [index for index in candidates if index == first or not _is_numeric_index(columns[index])]
+    return min(candidates, key=lambda index: columns[index].is_repeated, default=None)
+
+
+def _is_numeric_index(column: Column) -> bool:
+    return column.content == "numbers" and ROW_NUMBER_HEADER.fullmatch(column.name) is not None
 
 
 def _check_panel_size(marker_count: int) -> None:

@@ -16,7 +16,7 @@ DECISION_KEY = "spillover matrix"
 APPLIED = "applied"
 TRANSFORMED = "not applied to transformed values"
 _COMPENSATED = "not applied to compensated values"
-_KEYWORDS = ("spillover", "spill")
+SPILLOVER_KEYWORDS = ("spillover", "spill")
 _MIN_TESTED_SPILLOVER = 0.05
 _BRIGHT_EVENT_SHARE = 0.02
 _BACKGROUND_EVENT_SHARE = 0.05
@@ -114,6 +114,20 @@ def _is_renamed(name: str, detectors: Sequence[str]) -> bool:
     return any(match and _normalize_name(match[1]) == _normalize_name(name) for match in matches)
 
 
+def check_unnamed_matrix(text: str) -> None:
+    """Raise InputError unless the value `text` of FCS 3.0's $COMP has no spillover.
+
+    It names no parameters, and programs disagree on its unit and on whether it has been applied.
+    """
+    size, *fields = text.rstrip(", ").split(",")
+    step = int(size) + 1 if size.strip().isdecimal() else len(fields) + 1
+    if any(re.search("[1-9]", field) for index, field in enumerate(fields) if index % step):
+        raise InputError(
+            "its compensation matrix is only in $COMP, which names no parameters and cannot be applied; export "
+            "compensated values, or pass --no-compensate if they are compensated already"
+        )
+
+
 def read_compensation(
     keywords: Mapping[str, str], detectors: Sequence[str], stains: Sequence[str] | None
 ) -> tuple[Compensation | None, list[str]]:
@@ -121,8 +135,14 @@ def read_compensation(
 
     If `stains` is None, a name must be a number or equal one of `detectors`.
     """
-    text = next(filter(None, (keywords.get(key, "").strip() for key in _KEYWORDS)), "0")
-    size, *fields = (field.strip() for field in text.rstrip(",").split(","))
+    results = (_parse_compensation(keywords[key], detectors, stains) for key in SPILLOVER_KEYWORDS if key in keywords)
+    return next((result for result in results if result[0] or result[1]), (None, []))
+
+
+def _parse_compensation(
+    text: str, detectors: Sequence[str], stains: Sequence[str] | None
+) -> tuple[Compensation | None, list[str]]:
+    size, *fields = (field.strip() for field in text.strip().rstrip(",").split(","))
     if not size.isdecimal() or len(fields) != int(size) * (int(size) + 1):
         raise InputError(f"its spillover matrix has the size {size!r}, but {len(fields)} names and coefficients")
     names, spillover = fields[: int(size)], np.array(fields[int(size) :], float).reshape(int(size), int(size))

@@ -13,7 +13,13 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext, list_names
-from fedmatch.datasets.sources.compensation import APPLIED, DECISION_KEY, Compensation, read_compensation
+from fedmatch.datasets.sources.compensation import (
+    APPLIED,
+    DECISION_KEY,
+    Compensation,
+    check_unnamed_matrix,
+    read_compensation,
+)
 from fedmatch.datasets.sources.fcs_keywords import check_delimiters, locate_data, read_bytes, read_keywords
 from fedmatch.datasets.sources.matrices import Matrix, densify, sample_blocks
 from fedmatch.errors import InputError
@@ -34,6 +40,13 @@ class _Parameter(NamedTuple):
     gain: float
 
 
+def _parse_numbers(keywords: dict[str, str], key: str, default: str) -> list[float]:
+    try:
+        return list(map(float, keywords.get(key, default).split(",")))
+    except ValueError as error:
+        raise InputError(f"${key.upper()} is {keywords[key]!r}, which is no number; export the file again") from error
+
+
 def _describe_parameter(number: int, keywords: dict[str, str]) -> _Parameter:
     data_type = keywords.get(f"p{number}datatype", keywords["datatype"]).strip().upper()
     size = keywords[f"p{number}b"].strip()
@@ -43,9 +56,12 @@ def _describe_parameter(number: int, keywords: dict[str, str]) -> _Parameter:
         byte_count = int(size) // 8
     else:
         raise InputError(f"parameter {number} has the unsupported data type {data_type!r} with {size} bits")
-    decades, minimum = map(float, keywords.get(f"p{number}e", "0,0").split(","))
-    gain = 1 if keywords.get(f"p{number}n", "").lower() == "time" else float(keywords.get(f"p{number}g", 1))
-    return _Parameter(data_type, byte_count, float(keywords[f"p{number}r"]), decades, minimum or 1, gain or 1)
+    decades, minimum = [*_parse_numbers(keywords, f"p{number}e", "0"), 0][:2]
+    is_time = keywords.get(f"p{number}n", "").lower() == "time"
+    (gain,) = [1] if is_time else _parse_numbers(keywords, f"p{number}g", "1")
+    # Linear floats do not depend on the range, for which R may write NA.
+    (value_range,) = _parse_numbers(keywords, f"p{number}r", "") if decades or data_type not in _FLOAT_BITS else [0]
+    return _Parameter(data_type, byte_count, value_range, decades, minimum or 1, gain or 1)
 
 
 @cache
@@ -67,8 +83,8 @@ class _EventMatrix:
     def __init__(self, path: Path, keywords: dict[str, str]) -> None:
         self._path, self.row_count = path, int(keywords.get("tot", 0))
         self.dtype: type[np.floating] = np.float32
-        self._parameters = [_describe_parameter(n, keywords) for n in range(1, int(keywords["par"]) + 1)]
-        self._offsets = np.cumsum([0, *(parameter.byte_count for parameter in self._parameters)]).tolist()
+        self.parameters = [_describe_parameter(n, keywords) for n in range(1, int(keywords["par"]) + 1)]
+        self._offsets = np.cumsum([0, *(parameter.byte_count for parameter in self.parameters)]).tolist()
         self._byte_order = [int(position) for position in keywords["byteord"].split(",")]
         if sorted(self._byte_order) != list(range(1, len(self._byte_order) + 1)):
             raise InputError(f"$BYTEORD {keywords['byteord']!r} is no permutation")
@@ -77,7 +93,7 @@ class _EventMatrix:
         self._start, end = locate_data(path, keywords, self.row_count * self._offsets[-1])
         if self._offsets[-1] == 0:
             fields = read_bytes(path, self._start, end - self._start + 1).tobytes().replace(b",", b" ").split()
-            self._delimited_values = np.array(fields, float).reshape(self.row_count or -1, len(self._parameters))
+            self._delimited_values = np.array(fields, float).reshape(self.row_count or -1, len(self.parameters))
             self._capacity = len(self._delimited_values)
         else:
             self._capacity = max(0, min(end + 1, path.stat().st_size) - self._start) // self._offsets[-1]
@@ -119,10 +135,10 @@ class _EventMatrix:
             row_size = self._offsets[-1]
             rows = read_bytes(self._path, self._start + start * row_size, (stop - start) * row_size)
             contents = np.split(rows.reshape(-1, row_size), self._offsets[1:-1], axis=1)
-            columns = list(map(self._decode_values, contents, self._parameters))
+            columns = list(map(self._decode_values, contents, self.parameters))
         else:
             columns = list(self._delimited_values[start:stop].T)
-        events = np.stack(list(map(_convert_to_linear, columns, self._parameters)), axis=1, dtype=self.dtype)
+        events = np.stack(list(map(_convert_to_linear, columns, self.parameters)), axis=1, dtype=self.dtype)
         return self.compensation.compensate_events(events) if self.compensation else events
 
 
@@ -146,6 +162,7 @@ class FcsFile(MatrixFile):
         if keywords.get("mode", "L").strip().upper() != "L":
             raise InputError("it holds histograms instead of a list of events")
         self._events = _EventMatrix(path, keywords)
+        self._ignore_float_amplification()
         self._check_event_count()
         numbers = range(1, int(keywords["par"]) + 1)
         detectors = [keywords.get(f"p{number}n", "") for number in numbers]
@@ -164,11 +181,28 @@ class FcsFile(MatrixFile):
         check_delimiters(self.path)
         return read_keywords(self.path, includes_supplement=True)
 
+    def _ignore_float_amplification(self) -> None:
+        """Floating-point values are linear by definition, but programs keep the instrument's $PnE beside them."""
+        for index, parameter in enumerate(parameters := self._events.parameters):
+            if parameter.data_type in _FLOAT_BITS and parameter.decades > 0:
+                parameters[index] = parameter._replace(decades=0, gain=1)
+                self.warnings.append("floating-point values are read as linear, although their $PnE is logarithmic")
+
     def _check_event_count(self) -> None:
         self._events.check_event_count()
 
-    def _select_compensation(self, keywords: dict[str, str], detectors: list[str], stains: list[str] | None) -> None:
+    def _read_compensation(
+        self, keywords: dict[str, str], detectors: list[str], stains: list[str] | None
+    ) -> tuple[Compensation | None, list[str]]:
         compensation, unknown_names = read_compensation(keywords, detectors, stains)
+        if compensation is None and "comp" in keywords and self.context.options.compensate is not False:
+            check_unnamed_matrix(keywords["comp"])
+        if compensation is None and self.context.options.compensate:
+            self.warnings.append("--compensate has no effect on a file without spillover between its parameters")
+        return compensation, unknown_names
+
+    def _select_compensation(self, keywords: dict[str, str], detectors: list[str], stains: list[str] | None) -> None:
+        compensation, unknown_names = self._read_compensation(keywords, detectors, stains)
         if unknown_names:
             self.warnings.append(
                 f"the spillover matrix names {list_names(unknown_names)}, which are not among the file's parameters, "

@@ -45,7 +45,7 @@ from fedmatch.datasets.sources.cell_file import (
     list_names,
     number_duplicates,
 )
-from fedmatch.datasets.sources.cell_metadata import CellMetadata
+from fedmatch.datasets.sources.cell_metadata import CellMetadata, CellNames
 from fedmatch.datasets.sources.cell_names import has_duplicates, join_texts, make_names_unique
 from fedmatch.datasets.sources.cell_tables import CellTable
 from fedmatch.datasets.sources.checks import (
@@ -89,8 +89,9 @@ from fedmatch.datasets.sources.text import MappedText, TemporaryText, Text, take
 from fedmatch.datasets.sources.unmeasured import MIN_FILE_SIZE, Grouping, find_unmeasured_markers, is_batch_name
 from fedmatch.datasets.sources.vocabulary import is_field_name
 from fedmatch.datasets.sources.zarr_chunks import MissingChunkError
-from fedmatch.errors import InputError, convert_read_error
+from fedmatch.errors import InputError, convert_read_error, is_transient_error
 from fedmatch.protocol.spec import Side
+from fedmatch.storage.hdf5 import list_unavailable_filters
 
 _MAX_SAMPLED_FILE_COUNT = 8
 _MIN_DROPLET_GENE_COUNT = 50
@@ -117,7 +118,13 @@ def _report_errors(path: Path) -> Iterator[None]:
         zlib.error,
         pa.ArrowException,
     ) as error:
-        raise convert_read_error(error, f"cannot read {path}: {error}") from error
+        cause = str(error)
+        if isinstance(error, OSError) and not is_transient_error(error) and (ids := list_unavailable_filters(path)):
+            cause = (
+                f"it is compressed with a plugin such as Zstandard or Blosc (HDF5 filter {list_names(ids)}); save it "
+                'with compression="gzip", or set HDF5_PLUGIN_PATH to the directory of the plugin'
+            )
+        raise convert_read_error(error, f"cannot read {path}: {cause}") from error
 
 
 class Part(NamedTuple):
@@ -135,6 +142,7 @@ class Part(NamedTuple):
 
 class FileSource(CellSource):
     _header_type = Header
+    _metadata_type = CellMetadata
 
     def __init__(
         self,
@@ -151,6 +159,9 @@ class FileSource(CellSource):
         """The rows that remain after exclusions; None for all."""
         self._warnings: list[str] = []
         self._metadata: CellMetadata | None = None
+        self._id_columns: tuple[str, ...] = ()
+        """The columns of which the ids of the last file that was read consist."""
+        self._positional_prefixes: list[str] = []
         try:
             self._arrays = arrays = TemporaryArrays(self.resources.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
             pool = self.resources.enter_context(closing(Hdf5Pool()))
@@ -185,6 +196,7 @@ class FileSource(CellSource):
             header_key: object = self._stored and self._stored.header_indices[file_index]
             with _report_errors(self.path / sample.path):
                 file = open_file(self.path / sample.path, context._replace(choices=choices))
+                file.check_header()
                 if not file.columns:
                     raise InputError("the matrix is empty: it has no marker or gene columns")
                 if self._stored is None and (header_key := compute_signature(file)) not in headers:
@@ -192,7 +204,6 @@ class FileSource(CellSource):
             header = headers.setdefault(header_key, self._header_type(file))
             self._parts.append(Part(file, sample, header, header.add_file(file)))
         self._headers = list(headers.values())
-        self.has_log_metadata = all(part.file.has_log_metadata for part in self._parts)
         self.format_name = ", ".join(dict.fromkeys(part.file.format_name for part in self._parts))
         self._details = {"files": str(len(self._parts))} if context.options.samples else {}
 
@@ -303,13 +314,30 @@ class FileSource(CellSource):
         ranks = [(detector_ranks.get(item.detector, 0), name_ranks.get(item.label, 0)) for item in columns]
         return {index: features[index] for index in sorted(features, key=ranks.__getitem__)}
 
+    def _index_features(self, part: Part) -> dict[str, int]:
+        """Return the column of `part` for each unique feature name."""
+        features = self._list_features(part)
+        return dict(zip(number_duplicates([item.name for item in features.values()]), features, strict=True))
+
+    def _order_features(self, part: Part, indices: dict[str, int], gene_ids: Sequence[str]) -> list[int]:
+        """Return the columns `indices` in the order of `feature_names`, whose Ensembl ids are `gene_ids`.
+
+        Each file numbers the genes with one symbol in its own order, so their ids take precedence over their names.
+        """
+        ordered = [indices[name] for name in self.feature_names]
+        found = {part.file.columns[index].gene_id: index for index in ordered}
+        moved = [
+            found.get(gene_id, index) if gene_id else index for gene_id, index in zip(gene_ids, ordered, strict=True)
+        ]
+        return moved if len(set(moved)) == len(moved) else ordered
+
     def _load_matrices(self) -> None:
         self._matrices: list[Matrix] = []
         for part in self._parts:
-            features = self._list_features(part)
-            indices = dict(zip(number_duplicates([item.name for item in features.values()]), features, strict=True))
+            indices = self._index_features(part)
             if not self._matrices:
                 self.feature_names = tuple(indices)
+                gene_ids = [part.file.columns[index].gene_id for index in indices.values()]
             elif differences := sorted(indices.keys() ^ set(self.feature_names)):
                 raise InputError(
                     f"{part.file.path} and {self._parts[0].file.path} have different features; only one of them has "
@@ -317,7 +345,7 @@ class FileSource(CellSource):
                 )
             with _report_errors(part.file.path):
                 matrix = part.file.load_matrix(
-                    [indices[name] for name in self.feature_names],
+                    self._order_features(part, indices, gene_ids),
                     next(iter(part.find_columns("id")), None),
                     [index for axis in AXES for index in part.find_columns(axis)],
                 )
@@ -343,7 +371,10 @@ class FileSource(CellSource):
             table = open_file(path, context._replace(options=options, choices=dict(CURRENT_RULES)))
             if not isinstance(table, CellTable):
                 raise InputError("the cell metadata must be a CSV, TSV or Parquet table")
-            self._metadata = CellMetadata(table, names)
+            id_columns = self._id_columns if len(self._parts) == 1 else ()
+            self._metadata = self._metadata_type(table, CellNames(names, id_columns, tuple(self._positional_prefixes)))
+            self._metadata.check_positions()
+        self._details["cell metadata key"] = self._metadata.key_description
         self.column_names = tuple(dict.fromkeys([*self.column_names, *self._metadata.columns]))
 
     def _match_exclusion(self, exclusion: Exclusion) -> Array:
@@ -376,6 +407,9 @@ class FileSource(CellSource):
         offsets = np.cumsum([0, *(matrix.row_count for matrix in self._matrices)])
         bounds = pairwise((offsets if self._rows is None else np.searchsorted(self._rows, offsets)).tolist())
         return {str(part.file.path): range(*rows) for part, rows in zip(self._parts, bounds, strict=True)}
+
+    def has_log_metadata(self) -> bool:
+        return all(self._read_parts(lambda part, _: part.file.has_log_metadata()))
 
     def get_assumed_scales(self) -> set[ValueScale]:
         return {
@@ -448,6 +482,7 @@ class FileSource(CellSource):
     def _read_ids(self, part: Part, id_index: int) -> Text:
         """Return the ids; if they restart in each image, prefix them with the columns that identify the image."""
         prefixes: list[Text] = []
+        prefix_names: list[str] = []
         names = join_texts([ids := part.file.read_text(id_index)], self._arrays)
         for index, column in enumerate(part.file.columns):
             if (
@@ -458,8 +493,10 @@ class FileSource(CellSource):
                 values = MappedText(lambda block: block.fill_null(""), part.file.read_text(index))
                 if len({value for block in values for value in pc.unique(block)[:2].to_pylist()}) > 1:
                     prefixes.append(values)
+                    prefix_names.append(column.name)
                     names = join_texts([*prefixes, ids], self._arrays)
                     self._details[f"cell id prefix {len(prefixes)}"] = repr(column.name)
+        self._id_columns = (*prefix_names, part.file.columns[id_index].name)
         return names
 
     def _iterate_part_names(self, part: Part, row_count: int) -> Iterator[pa.Array]:
@@ -471,7 +508,9 @@ class FileSource(CellSource):
         if start == 0:
             part.file.details["cell ids"] = "row numbers"
             yield pa.array(part.file.get_row_numbers(row_count)).cast(pa.string())
-        self.has_positional_names |= are_positional
+        if are_positional:
+            self.has_positional_names = True
+            self._positional_prefixes.append(f"{part.sample.name}_" if len(self._parts) > 1 else "")
 
     @cached_property
     def _names(self) -> TemporaryText:
@@ -483,17 +522,18 @@ class FileSource(CellSource):
                 names.append_values(pc.binary_join_element_wise(part.sample.name, block, "_") if is_prefixed else block)
 
         self._read_parts(store_names)
-        if (unique_names := make_names_unique(names, self._arrays)) is not names:
-            if self._stored is None:
-                text_names = {
-                    item.name for header in self._headers for item in header.columns if item.content == "text"
-                }
-                text_names.update(name for part in self._parts for name in part.file.annotation_names)
-                for name in filter(text_names.__contains__, self.column_names):
-                    with suppress(MissingChunkError):  # Nothing else may use the column, and it may be all zero.
-                        self._check_object_types([name])
+        unique_names = make_names_unique(names, self._arrays)
+        columns = [item for header in self._headers for item in header.columns]
+        if self._stored is None and (unique_names is not names or any(item.is_repeated for item in columns)):
+            text_names = {item.name for item in columns if item.content == "text"}
+            text_names.update(name for part in self._parts for name in part.file.annotation_names)
+            for name in filter(text_names.__contains__, self.column_names):
+                with suppress(MissingChunkError):  # Nothing else may use the column, and it may be all zero.
+                    self._check_object_types([name])
+        if unique_names is not names:
             self._details["duplicate cell names"] = "made unique with the suffixes -1, -2, ..."
-            self.has_positional_names = True
+            self._warnings.append("several cells have the same name, so the repetitions get the suffixes -1, -2, ...")
+            self.has_positional_names, self._positional_prefixes = True, [""]
         return unique_names
 
     def iterate_cell_names(self) -> Iterator[pa.Array]:
@@ -571,7 +611,7 @@ class FileSource(CellSource):
         column = self._join_column_parts(self._read_column_parts(name))
         return column if self._rows is None else drop_unused_categories(column[self._rows])
 
-    def read_coordinates(self) -> Array | None:
+    def _read_file_coordinates(self) -> Array | None:
         def read_part(part: Part, row_count: int) -> tuple[Array | None, int]:
             axes = [[part.file.read_numbers(index) for index in part.find_columns(axis)] for axis in AXES]
             if not all(axes):
@@ -579,13 +619,25 @@ class FileSource(CellSource):
             return combine_coordinates(axes), row_count
 
         parts = self._read_parts(read_part)
-        if self._metadata and all(values is None for values, _ in parts):
-            with _report_errors(self._metadata.path):
-                parts = [(self._metadata.read_coordinates(), 0)]
         if all(values is None for values, _ in parts):
             return None
         blocks = [np.full((row_count, 2), np.nan) if values is None else values for values, row_count in parts]
-        coordinates = (
+        return (
             blocks[0].astype(np.float32, copy=False) if len(blocks) == 1 else np.concatenate(blocks, dtype=np.float32)
         )
-        return coordinates if self._rows is None else coordinates[self._rows]
+
+    def _read_metadata_coordinates(self) -> Array | None:
+        if self._metadata is None:
+            return None
+        with _report_errors(self._metadata.path):
+            if (coordinates := self._metadata.read_coordinates()) is not None:
+                self._details["coordinates"] = "those of the cell metadata"
+        return coordinates
+
+    def _read_all_coordinates(self) -> Array | None:
+        coordinates = self._read_metadata_coordinates()
+        return self._read_file_coordinates() if coordinates is None else coordinates
+
+    def read_coordinates(self) -> Array | None:
+        coordinates = self._read_all_coordinates()
+        return coordinates if coordinates is None or self._rows is None else coordinates[self._rows]

@@ -4,16 +4,16 @@ import re
 from pathlib import Path
 from typing import NamedTuple
 
-from fedmatch.datasets.sources.cell_file import Column
+from fedmatch.datasets.sources.cell_file import Column, select_gene_id
 from fedmatch.datasets.sources.columns import count_feature_names, rank_name_column
 from fedmatch.datasets.sources.feature_types import correct_type, get_feature_side, is_type_column, merge_types
+from fedmatch.datasets.sources.row_numbers import ROW_NUMBER_HEADER
 from fedmatch.datasets.sources.vocabulary import find_id_columns
 from fedmatch.delimited import MISSING_VALUES, read_rows
 from fedmatch.errors import InputError
 from fedmatch.links.table import is_ensembl_id
 
 _HEADER_NAME = re.compile(r"^x$|^(cell|barcode|bc_|gene|feature|symbol|name|id)[a-z_]*$", re.IGNORECASE)
-_ROW_NUMBER_HEADER = re.compile(r"|x|v1|unnamed: 0|index|row([\W_]?(names?|number))?", re.IGNORECASE)
 _IDENTIFIER = re.compile(r"(?<![ACGT])[ACGT]{8,32}(?![ACGT])|ENS[A-Z]*G\d{11}")
 _SEQUENCE_HEADER = re.compile(r"cdr[123]|fwr[1-4]|junction|clon[eo]|[tb]cr|vdj|guide|grna|spacer|_nt$", re.IGNORECASE)
 _FEATURE_HEADERS = ("gene_name", "gene_names", "gene_symbol", "gene_symbols", "symbol", "feature_name", "gene")
@@ -64,7 +64,7 @@ def _has_names_after_numbers(names: NameList) -> bool:
     if not (is_consecutive or is_named or count_feature_names(second) or any(map(_IDENTIFIER.search, second))):
         return False
     if header is not None:
-        return bool(_ROW_NUMBER_HEADER.fullmatch(header[0])) and (is_named or len(set(second)) == len(rows))
+        return bool(ROW_NUMBER_HEADER.fullmatch(header[0])) and (is_named or len(set(second)) == len(rows))
     if len(rows[0]) == 2:
         return True
     third = names.get_column(2)  # 10x lists an id, a symbol and a feature type.
@@ -103,7 +103,11 @@ def describe_tenx_features(rows: list[list[str]]) -> list[Column]:
     has_types = all(len(fields) > 2 for fields in rows)
     is_first = all(len(fields) > 1 and is_ensembl_id(fields[1]) > is_ensembl_id(fields[0]) for fields in rows[:9])
     return [
-        Column(row[:2][0 if is_first else -1], feature_type=correct_type(row[2], *row[:2]) if has_types else "")
+        Column(
+            row[:2][0 if is_first else -1],
+            feature_type=correct_type(row[2], *row[:2]) if has_types else "",
+            gene_id=select_gene_id(row[:2]),
+        )
         for row in rows
     ]
 
@@ -125,6 +129,7 @@ def describe_features(features: NameList, choices: dict[str, str]) -> list[Colum
         Column(
             fields[0] if fields[index] in MISSING_VALUES else fields[index],
             feature_type=correct_type(feature_type, fields[0], fields[index]),
+            gene_id=select_gene_id(fields),
         )
         for fields, feature_type in zip(rows, types, strict=True)
     ]

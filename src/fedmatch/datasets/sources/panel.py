@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedmatch.datasets.sources.base import PanelRow, Role
-from fedmatch.delimited import MISSING_VALUES, read_records
+from fedmatch.delimited import is_comment_name, read_records
 from fedmatch.errors import InputError
 from fedmatch.links.channels import find_marker
 from fedmatch.links.measurements import parse_measurement
@@ -30,7 +30,6 @@ _HEADERS = {
     "genes": r"gene(s|\(s\))?([\W_]?(name|symbol)s?)?",
     "reason": "reason",
 }
-_COMMENT_HEADER = re.compile(r"(note|comment|remark|description)s?")
 # A spreadsheet evaluates a field that starts with one of these, unless an apostrophe precedes it.
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "'")
 
@@ -94,7 +93,7 @@ def _normalize_headers(record: dict[str, str]) -> dict[str, str]:
             fields[key] = record.pop(header)
     absent_keys = [key for key in ("marker", "genes") if key not in fields]
     for header, value in record.items():
-        if value not in MISSING_VALUES and absent_keys and not _COMMENT_HEADER.fullmatch(header):
+        if value and absent_keys and not is_comment_name(header):
             raise InputError(f"the header {header!r} is unknown; rename it to {', '.join(absent_keys)} or notes")
     return fields
 
@@ -103,7 +102,6 @@ def _parse_row(record: dict[str, str]) -> PanelRow:
     column, role, marker, genes = (
         record.get(key, "").removeprefix("'") for key in ("column", "role", "marker", "genes")
     )
-    marker, genes = ("" if field in MISSING_VALUES else field for field in (marker, genes))
     if role.lower() not in _ROLES:
         raise InputError(f"the role of column {column!r} is {role!r}; change it to one of {', '.join(_ROLES)}")
     if _ROLES[role.lower()] != "feature":
@@ -122,7 +120,7 @@ def _parse_row(record: dict[str, str]) -> PanelRow:
 
 def read_panel(path: Path) -> tuple[PanelRow, ...]:
     rows: dict[str, PanelRow] = {}
-    for line_number, record in read_records(path, ("column", "role")):
+    for line_number, record in read_records(path, ("column", "role"), verbatim_column="column"):
         try:
             row = _parse_row(_normalize_headers(record))
             if rows.setdefault(row.column, row) != row:

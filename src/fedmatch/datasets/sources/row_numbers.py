@@ -1,9 +1,16 @@
 """Recognises cell names that are row numbers, and so name other cells once a row has been deleted."""
 
+import re
+
 import numpy as np
 import pyarrow as pa
 
 from fedmatch.arrays import Array
+
+ROW_NUMBER_HEADER = re.compile(
+    r"|x|v1|\.\.\.1|unnamed: 0(\.\d+)?|index|level_0|__index_level_0__|row([\W_]?(names?|number))?", re.IGNORECASE
+)
+"""What pandas and R call a column that holds an unnamed index."""
 
 
 def are_row_numbers(names: pa.Array, rows: Array | None = None) -> bool:

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedmatch.datasets.sources.base import Sample
-from fedmatch.delimited import MISSING_VALUES, read_records
+from fedmatch.delimited import read_records
 from fedmatch.errors import InputError
 
 SAMPLE_COLUMN = "sample"
@@ -63,8 +63,7 @@ class _Row(NamedTuple):
 def _read_rows(sheet_path: Path) -> Iterator[_Row]:
     for line_number, record in read_records(sheet_path, (_FILE_COLUMN,)):
         name = record.pop(next(key for key in record if key.lower() == _FILE_COLUMN)).replace("\\", "/")
-        annotations = {key: "" if value in MISSING_VALUES else value for key, value in record.items()}
-        yield _Row(line_number, name, Path(os.path.abspath(sheet_path.parent / name)), annotations)  # noqa: PTH100
+        yield _Row(line_number, name, Path(os.path.abspath(sheet_path.parent / name)), record)  # noqa: PTH100
 
 
 def _match_paths(row: _Row, paths: Sequence[Path]) -> list[Path]:
@@ -78,7 +77,7 @@ def _read_sample_sheet(sheet_path: Path, paths: Sequence[Path]) -> dict[Path, di
     rows: dict[Path, dict[str, str]] = {}
     for row in _read_rows(sheet_path):
         location, matches = f"{sheet_path}, line {row.line_number}", _match_paths(row, paths)
-        if row.name in MISSING_VALUES:
+        if not row.name:
             raise InputError(f"{location}: the {_FILE_COLUMN} field is empty")
         if len(matches) > 1 or not rows.keys().isdisjoint(matches):
             raise InputError(f"{location}: {row.name!r} is listed twice or denotes several files")

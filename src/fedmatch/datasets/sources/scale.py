@@ -5,6 +5,7 @@ the values only suggests a scale, or refuses one.
 """
 
 from collections.abc import Callable, Iterable
+from functools import cached_property
 
 import numpy as np
 from scipy.sparse import csr_array, vstack
@@ -24,6 +25,11 @@ _MAX_SCALED_VALUE = 100
 """A value above the 99th percentile of any z-scores or dsb values."""
 _MIN_CENTERED_NEGATIVE_SHARE = 1 / 3
 _MIN_LARGE_COLUMN_COUNT = 10
+_MIN_COMMON_SHARE = 0.1
+_MAX_SCALED_DEVIATION = 3
+"""Above the standard deviation of any common z-scored feature in a sample, or in a subset of the cells."""
+_MAX_AFFINE_ERROR = 1e-5
+"""Of 1 minus a correlation. It allows for values that were rounded to float16."""
 _MAX_CHANNEL_VALUE = 4096
 _MAX_LOG_TAIL = 0.23
 """The tails of public and simulated linear panels were at least 0.32, and most of their logarithms at most 0.21."""
@@ -36,7 +42,7 @@ _MIN_FITTING_SHARE = 0.9
 _INVERSES: tuple[Callable[[Array], Array], ...] = (np.expm1, np.sinh, lambda x: 2**x - 1, lambda x: 10**x - 1)
 _DESCRIPTIONS: dict[ValueScale, str] = {
     "intensities": "linear values, also z-scored or rescaled ones",
-    "log": "logarithms, arcsinh, CLR or dsb values",
+    "log": "logarithms, also if scaled without centring, or arcsinh, CLR or dsb values",
     "scaled": "z-scored logarithms",
 }
 
@@ -72,6 +78,30 @@ class _Cells:
         is_shifted = self.side == "rna" or self.values.min() < -1
         return bool(is_shifted and np.mean(self.values < 0) > _MIN_CENTERED_NEGATIVE_SHARE)
 
+    def find_centered_cells(self) -> Array:
+        """Return a mask of the non-empty rows that have the negative values of z-scores."""
+        sizes = np.diff(self.matrix.indptr)
+        starts = self.matrix.indptr[:-1][sizes > 0]
+        shares = np.add.reduceat(self.values < 0, starts, dtype=int) / sizes[sizes > 0]
+        return np.asarray((shares > _MIN_CENTERED_NEGATIVE_SHARE) & (np.minimum.reduceat(self.values, starts) < -1))
+
+    @cached_property
+    def common_deviations(self) -> Array:
+        """The standard deviations of the columns that are positive in enough cells for an estimate."""
+        row_count, column_count = self.matrix.shape
+        counts, sums, squares = (
+            np.bincount(self.matrix.indices, weights, column_count) / row_count
+            for weights in (self.values > 0, self.values, np.square(self.values, dtype=float))
+        )
+        return np.asarray(np.sqrt(np.maximum(squares - sums**2, 0))[counts >= _MIN_COMMON_SHARE])
+
+    @cached_property
+    def log_limit(self) -> float:
+        """The largest possible logarithm. Scaling to unit variance without centring leaves rare genes no limit."""
+        deviations = self.common_deviations
+        is_scaled = 0 < deviations.max(initial=0) <= _MAX_SCALED_DEVIATION and 0.8 < np.median(deviations) < 1.25
+        return np.inf if is_scaled and self.side == "rna" else _MAX_LOG_VALUE
+
     def has_group_with(self, is_selected: Array) -> bool:
         """Whether most cells of some group are selected."""
         counts = np.bincount(self.groups, is_selected)
@@ -79,11 +109,15 @@ class _Cells:
         return bool((is_majority & (counts >= _MIN_CONTRADICTING_CELL_COUNT)).any())
 
     def exceed_logarithms(self) -> bool:
-        """Whether the values are too large for logarithms, and in more columns than annotations could account for."""
+        """Whether the values are too large for logarithms, and in more columns than annotations could account for.
+
+        The z-scores of rare genes have no upper limit, also if they are not centred, so the variances count too.
+        """
         limit = _MAX_SCALED_VALUE if self.is_signed.any() else _MAX_LOG_VALUE
         is_large = np.median(self.maxima) > limit or np.quantile(self.values, 0.99) > _MAX_SCALED_VALUE
         column_count = np.count_nonzero(np.bincount(self.matrix.indices[self.values > _MAX_LOG_VALUE]))
-        return bool(is_large and column_count >= min(_MIN_LARGE_COLUMN_COUNT, self.matrix.shape[1] / 3))
+        is_large = is_large and column_count >= min(_MIN_LARGE_COLUMN_COUNT, self.matrix.shape[1] / 3)
+        return bool(is_large and self.common_deviations.max(initial=0) > _MAX_SCALED_DEVIATION)
 
     def has_short_tails(self) -> bool:
         """Whether the brightest cells of common markers hardly exceed the other positive ones, as after a logarithm."""
@@ -101,9 +135,18 @@ class _Cells:
 
     def create_error(self, cause: str) -> AmbiguousScaleError:
         maximum = self.maxima.max()
-        is_log = self.has_short_tails() if self.side == "protein" else 1 < maximum <= _MAX_LOG_VALUE
+        is_log = self.has_short_tails() if self.side == "protein" else self.is_centered or 1 < maximum <= self.log_limit
         cause = f"the values range from {self.matrix.min():.3g} to {maximum:.3g}, and {cause}"
         return AmbiguousScaleError(cause, ("scaled" if self.is_centered else "log") if is_log else "intensities")
+
+
+def _list_levels(matrix: csr_array) -> Array:
+    """Return the smallest distinct values of each non-empty row, padded with NaN."""
+    rows = [np.unique(row)[:_LEVEL_COUNT] for row in np.split(matrix.data, matrix.indptr[1:-1]) if len(row)]
+    levels = np.full((len(rows), _LEVEL_COUNT), np.nan)
+    for index, row in enumerate(rows):
+        levels[index, : len(row)] = row
+    return levels
 
 
 def _measure_count_errors(levels: Array) -> Array:
@@ -118,11 +161,8 @@ def _compare_with_counts(matrix: csr_array) -> tuple[Array, Array]:
 
     The counts may have any factor, so the identity holds after a normalisation, and for any subset of the columns.
     """
-    rows = [np.unique(row)[:_LEVEL_COUNT] for row in np.split(matrix.data, matrix.indptr[1:-1]) if len(row)]
-    is_tested = np.array([len(row) > 2 for row in rows])
-    levels = np.full((len(rows), _LEVEL_COUNT), np.nan)
-    for index, row in enumerate(rows):
-        levels[index, : len(row)] = row
+    levels = _list_levels(matrix)
+    is_tested = ~np.isnan(levels[:, 2])
     # Small linear values nearly equal their logarithms, but fit better themselves.
     tolerances = np.minimum(_measure_count_errors(levels) / 2, _MAX_COUNT_ERROR)
     fits = (is_tested & (_measure_count_errors(invert(levels)) < tolerances) for invert in _INVERSES)
@@ -151,8 +191,8 @@ def _check_shared_scale(cells: _Cells, scale: ValueScale) -> None:
         is_mixed = is_other.sum() >= max(_MIN_CONTRADICTING_CELL_COUNT, min(2 * brighter_count, len(is_other) / 3))
     else:
         # To base 2, the counts 1, 3 and 7 have integer logarithms.
-        is_linear = cells.maxima > np.where(cells.is_counts, 3, _MAX_LOG_VALUE)
-        is_other = ~cells.is_signed & (is_linear | (scale == "scaled"))
+        is_linear = cells.maxima > np.where(cells.is_counts, 3, cells.log_limit)
+        is_other = (~cells.is_signed & is_linear) | cells.find_centered_cells() if scale == "log" else ~cells.is_signed
         is_mixed = is_other.sum() >= _MIN_CONTRADICTING_CELL_COUNT
     if is_mixed or cells.has_group_with(is_other):
         raise cells.create_error(
@@ -161,7 +201,23 @@ def _check_shared_scale(cells: _Cells, scale: ValueScale) -> None:
         )
 
 
-def _prove_scale(cells: _Cells, has_log_metadata: bool) -> ValueScale:
+def _fit_log_metadata(cells: _Cells) -> bool:
+    """uns["log1p"] outlives an assignment to X, as of denoised fractions, in any file or for any donor."""
+    sizes, large_counts = np.bincount(cells.groups), np.bincount(cells.groups, cells.maxima > 1)
+    has_fractions = ((large_counts == 0) & (sizes >= _MIN_CONTRADICTING_CELL_COUNT)).any()
+    return bool(1 < cells.maxima.max() <= cells.log_limit and not has_fractions)
+
+
+def _may_be_normalized_logarithms(cells: _Cells) -> bool:
+    """Whether all cells have one total, although their values are no multiples of a unit, as normalised counts are."""
+    totals = cells.matrix.sum(axis=1, dtype=float)[np.diff(cells.matrix.indptr) > 0]
+    if not np.allclose(totals, totals[0], rtol=1e-3):
+        return False
+    return bool(np.mean(_measure_count_errors(_list_levels(cells.matrix)) < _MAX_COUNT_ERROR) < _MIN_FITTING_SHARE)
+
+
+def _prove_scale(cells: _Cells, has_log_metadata: Callable[[], bool] = bool) -> ValueScale:
+    """`has_log_metadata` may read other matrices, so it is called only if the values leave the scale open."""
     if len(cells.values) == 0:
         return "counts"
     scale: ValueScale
@@ -169,15 +225,37 @@ def _prove_scale(cells: _Cells, has_log_metadata: bool) -> ValueScale:
         if cells.may_be_channel_values():
             raise cells.create_error("they resemble FlowJo's channel values, which lie on a logarithmic axis")
         scale = "counts" if cells.is_counts.all() else "intensities"
-    elif cells.is_centered and (has_log_metadata or cells.side == "rna"):
+        if scale == "intensities" and _may_be_normalized_logarithms(cells) and has_log_metadata():
+            raise cells.create_error('uns["log1p"] shows that they may be logarithms that were normalised afterwards')
+    elif cells.is_centered and (cells.side == "rna" or has_log_metadata()):
         scale = "scaled"
-    # uns["log1p"] outlives an assignment to X, as of denoised fractions.
-    elif (has_log_metadata and 1 < cells.maxima.max() <= _MAX_LOG_VALUE) or _are_count_logarithms(cells):
+    elif _are_count_logarithms(cells) or (_fit_log_metadata(cells) and has_log_metadata()):
         scale = "log"
     else:
         raise cells.create_error("nothing shows whether they are all linear or all logarithms")
     _check_shared_scale(cells, scale)
     return scale
+
+
+def _are_affine(first: Array, second: Array) -> bool:
+    """Whether each column of `second` is a linear function of that of `first`, except where either was clipped."""
+    is_inner = np.ones(first.shape, bool)
+    for values in (first, second):
+        is_inner &= (values > values.min(axis=0)) & (values < values.max(axis=0))
+    counts = is_inner.sum(axis=0)
+    x, y = (is_inner * (values - (values * is_inner).sum(axis=0) / np.maximum(counts, 1)) for values in (first, second))
+    norms = np.sqrt((x * x).sum(axis=0) * (y * y).sum(axis=0))
+    is_tested = (counts > 2) & (norms > 0)
+    return bool(is_tested.any() and ((x * y).sum(axis=0) >= (1 - _MAX_AFFINE_ERROR) * norms)[is_tested].all())
+
+
+def may_own_log_metadata(layer: Array, values: Array) -> bool:
+    """Whether a record of a logarithm may describe `layer` and not `values`. Both have the same cells and features."""
+    layer, values = (np.nan_to_num(matrix.astype(float), posinf=0, neginf=0) for matrix in (layer, values))
+    cells = _Cells(_convert_block(layer), "protein")
+    if len(cells.values) == 0 or cells.is_counts.all() or cells.exceed_logarithms():
+        return False
+    return not (_are_affine(layer, values) or (layer.min() > -1 and _are_affine(np.log1p(layer), values)))
 
 
 def _convert_block(block: Array | csr_array) -> csr_array:
@@ -222,7 +300,7 @@ def infer_value_scale(source: CellSource, donor_column: str | None = None) -> Va
 def may_be_logarithms(events: Array, stated_scale: ValueScale | None) -> bool:
     """Whether the fluorescence values `events` are neither stated nor proved to be linear."""
     try:
-        return (stated_scale or _prove_scale(_Cells(_convert_block(events), "protein"), False)) in ("log", "scaled")
+        return (stated_scale or _prove_scale(_Cells(_convert_block(events), "protein"))) in ("log", "scaled")
     except AmbiguousScaleError:
         return True
 

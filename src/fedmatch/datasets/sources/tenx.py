@@ -15,7 +15,14 @@ from scipy.io import mminfo, mmread
 from scipy.sparse import coo_array
 
 from fedmatch.datasets.sources import matrices
-from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext, list_names, number_duplicates
+from fedmatch.datasets.sources.cell_file import (
+    Column,
+    MatrixFile,
+    ReadContext,
+    list_names,
+    number_duplicates,
+    select_gene_id,
+)
 from fedmatch.datasets.sources.feature_types import GENE_TYPE, correct_type
 from fedmatch.datasets.sources.name_lists import (
     NameList,
@@ -33,7 +40,7 @@ _ENTRY_BYTES = 12
 # Cell Ranger, STARsolo and CITE-seq-Count; kallisto; Parse Biosciences; alevin.
 _FEATURE_FILES = ("features", "genes.names", "genes", "all_genes", "gene_names", "cols")
 _CELL_FILES = ("barcodes", "cell_metadata", "cells", "rows")
-_GENERIC_NAME = re.compile(r"matrix|features|barcodes|genes")
+_GENERIC_NAME = re.compile(r"cells_x_genes|genes_x_cells|matrix|features|barcodes|genes")
 _GENERIC_WORD = re.compile(
     r"(cell|count|name|col|row|umi)s?|all|gene|metadata|sparse|expression|data|mtx|[ct]sv|txt|gz"
 )
@@ -53,13 +60,16 @@ class TenxHdf5File(MatrixFile):
         if "features" in self._group:
             features = self._group["features"]
             names, types = (features[key].asstr("utf-8")[:] for key in ("name", "feature_type"))
-            types = list(
-                map(correct_type, types, names, features["id"].asstr("utf-8")[:] if "id" in features else names)
-            )
+            ids = features["id"].asstr("utf-8")[:] if "id" in features else names
+            types = list(map(correct_type, types, names, ids))
         else:
             names = self._group["gene_names"].asstr("utf-8")[:]
+            ids = self._group["genes"].asstr("utf-8")[:] if "genes" in self._group else names
             types = [GENE_TYPE] * len(names)
-        self.columns = [Column(name, feature_type=value) for name, value in zip(names, types, strict=True)]
+        self.columns = [
+            Column(name, feature_type=feature_type, gene_id=select_gene_id([feature_id]))
+            for name, feature_type, feature_id in zip(names, types, ids, strict=True)
+        ]
 
     @property
     def _group(self) -> h5py.Group:
@@ -105,7 +115,7 @@ def _find_list(matrix_path: Path, names: tuple[str, ...]) -> Path:
     files = sorted(list_visible_files(matrix_path.parent, "*"), key=lambda path: ".tsv" not in path.name)
     matrix_paths = [path for path in files if ".mtx" in path.name.lower()]
     lists = {path: match[1] for path in files if (match := re.fullmatch(r"(.*)\.(tsv|txt|csv)(\.gz)?", path.name))}
-    stem = re.sub(r"(?i)\.mtx(\.gz)?$", "", matrix_path.name)
+    stem = re.sub(r"(?i)(\.cells_x_genes|\.genes_x_cells)?\.mtx(\.gz)?$", "", matrix_path.name)
     prefixes = [stem.rpartition("matrix")[0], f"{stem}.", f"{stem}_"]
     expected_name = f"{prefixes[0]}{names[0]}.tsv"
     prefixes.sort(key=lambda prefix: not prefix and stem != "matrix")
@@ -146,9 +156,8 @@ class MatrixMarketFile(MatrixFile):
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
         self._matrix_path = _find_matrix(path) if path.is_dir() else path
-        features, cells = (
-            self._read_list(_find_list(self._matrix_path, names)) for names in (_FEATURE_FILES, _CELL_FILES)
-        )
+        feature_path, cell_path = (_find_list(self._matrix_path, names) for names in (_FEATURE_FILES, _CELL_FILES))
+        features, cells = self._read_list(feature_path), self._read_list(cell_path)
         with closing(open_binary(self._matrix_path)) as file:
             header = file.read(_MAX_HEADER_BYTES)
         row_count, column_count, self._entry_count, layout, field, symmetry = mminfo(io.BytesIO(header))
@@ -168,6 +177,8 @@ class MatrixMarketFile(MatrixFile):
                 f"the matrix is {row_count} x {column_count}, but there are {self._shape[1]} features and "
                 f"{self._shape[0]} barcodes"
             )
+        if row_count == column_count > 1:
+            self._is_transposed = self._has_cells_as_columns(header, cell_path)
         cell_list, feature_list = (
             NameList(rows[0] if count else None, rows[count:])
             for rows, count in zip((cells, features), header_counts, strict=True)
@@ -175,6 +186,22 @@ class MatrixMarketFile(MatrixFile):
         cell_list, self.columns = self._interpret_lists(cell_list, feature_list)
         self._cells = pd.DataFrame(cell_list.rows, columns=cell_list.header and number_duplicates(cell_list.header))
         self.annotation_names = tuple(self._cells.columns[1:]) if cell_list.header else ()
+
+    def _has_cells_as_columns(self, header: bytes, cell_path: Path) -> bool:
+        """Return the declared orientation of a square matrix. Files of either orientation have 10x's names."""
+        name = self._matrix_path.name.lower()
+        if "cells_x_genes" in name or "genes_x_cells" in name:
+            return "genes_x_cells" in name
+        if re.search(r"(?<![a-z])rows(?![a-z])", cell_path.name.lower()):  # As alevin writes it.
+            return False
+        if b"\n%metadata_json:" in header:  # As Cell Ranger writes it.
+            return True
+        stem, suffix = re.split(r"(?i)(?=\.mtx|$)", self._matrix_path.name, maxsplit=1)
+        raise InputError(
+            f"it has {self._shape[0]:,} cells and as many features, so its rows can be either. Rename the matrix to "
+            f"{stem}.cells_x_genes{suffix} if its rows are cells, as in AnnData, and to {stem}.genes_x_cells{suffix} "
+            "if they are features, as in Seurat"
+        )
 
     def _read_list(self, path: Path) -> list[list[str]]:
         return read_list(path)

@@ -99,10 +99,13 @@ _CONTROL_PROBE = re.compile(
     r"(unassigned|deprecated)[\W_]?codeword|ERCC-\d{5}|__[a-z]|N_(unmapped|multimapping|noFeature|ambiguous)).*",
     re.IGNORECASE,
 )
-_ID_COLUMNS = (
+_CELL_ID_COLUMNS = (
     r"cell ?ids?|cell id cell id",
     r"object ?id|object ?number|object",
     r"cell (name|label|barcode|index|number|num)|barcodes?|cell",
+)
+_ID_COLUMNS = (
+    *_CELL_ID_COLUMNS,
     r"id|index level 0",
     r"|unnamed 0|index",
     r"(segmentation |mask |object )?label",
@@ -212,6 +215,11 @@ def find_id_columns(names: Sequence[str]) -> list[int]:
         # An unnamed column is an index only in first position; elsewhere it results from a trailing delimiter.
         if pattern.fullmatch(name) and (name or index == 0)
     ]
+
+
+def is_cell_id_name(name: str) -> bool:
+    """Whether `name` says that the column identifies cells. A plain "ID" may be that of a patient."""
+    return re.fullmatch("|".join(_CELL_ID_COLUMNS), " ".join(split_words(name))) is not None
 
 
 def is_field_name(name: str) -> bool:

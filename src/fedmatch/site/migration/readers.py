@@ -15,7 +15,9 @@ from msgspec.structs import replace
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.anndata_files import AnnDataFile, Frame
 from fedmatch.datasets.sources.cell_file import CellFile, Column, MatrixFile, ReadContext
+from fedmatch.datasets.sources.cell_metadata import CellMetadata, Key
 from fedmatch.datasets.sources.cell_tables import CellTable, ParquetTable, TextTable
+from fedmatch.datasets.sources.compensation import SPILLOVER_KEYWORDS, Compensation, read_compensation
 from fedmatch.datasets.sources.fcs import FcsFile
 from fedmatch.datasets.sources.fcs_keywords import read_keywords
 from fedmatch.datasets.sources.feature_types import TYPE_HEADER
@@ -23,6 +25,7 @@ from fedmatch.datasets.sources.formats import find_reader
 from fedmatch.datasets.sources.headers import ColumnIdentity, Header
 from fedmatch.datasets.sources.name_lists import NameList, describe_tenx_features
 from fedmatch.datasets.sources.tenx import MatrixMarketFile, TenxHdf5File, list_visible_files
+from fedmatch.datasets.sources.vocabulary import find_coordinate_columns
 from fedmatch.delimited import MISSING_VALUES, NO_BREAK_SPACE, read_rows
 from fedmatch.errors import InputError
 
@@ -37,7 +40,46 @@ def _mask_values(column: pd.Categorical, values: Sequence[str]) -> pd.Categorica
     return column.set_categories(column.categories.drop(missing_values)) if missing_values else column
 
 
-class _AnnData04(AnnDataFile):
+class _AnnData05(AnnDataFile):
+    def _read_shared_coordinates(self) -> None:
+        return None
+
+
+class _MatrixMarket05(MatrixMarketFile):
+    def _has_cells_as_columns(self, header: bytes, cell_path: Path) -> bool:
+        return True
+
+
+class _Parquet05(ParquetTable):
+    def _is_valid_index(self, index_range: range) -> bool:
+        return True
+
+
+class _Fcs05(FcsFile):
+    def _ignore_float_amplification(self) -> None:
+        """$PnE was applied to every data type."""
+
+    def _read_compensation(
+        self, keywords: dict[str, str], detectors: list[str], stains: list[str] | None
+    ) -> tuple[Compensation | None, list[str]]:
+        first_keys = [key for key in SPILLOVER_KEYWORDS if key in keywords][:1]
+        return read_compensation({key: keywords[key] for key in first_keys}, detectors, stains)
+
+
+class CellMetadata05(CellMetadata):
+    """The key was the one of the usual columns that named the most cells, even if it held row numbers."""
+
+    def _select_key(self) -> Key:
+        return min(map(self._read_key, self._list_usual_key_columns()), key=lambda key: key.rows.null_count)
+
+    def check_positions(self) -> None:
+        """Positional names joined like any others."""
+
+    def _find_coordinate_columns(self) -> list[list[int]]:
+        return find_coordinate_columns([item.name * (item.content == "numbers") for item in self._table.columns])
+
+
+class _AnnData04(_AnnData05):
     _missing_names = ("",)
     _missing_texts: Sequence[str] = ("nan", "<NA>")
 
@@ -59,7 +101,7 @@ class _AnnData04(AnnDataFile):
         return _mask_values(super().read_annotation(name), self._missing_texts)
 
 
-class _MatrixMarket04(MatrixMarketFile):
+class _MatrixMarket04(_MatrixMarket05):
     _missing_texts: Sequence[str] = MISSING_VALUES
 
     def read_annotation(self, name: str) -> pd.Categorical:
@@ -124,7 +166,7 @@ class _Table03(CellTable):
         return np.arange(row_count)
 
 
-class _Parquet03(_Table03, ParquetTable):
+class _Parquet03(_Table03, _Parquet05):
     pass
 
 
@@ -133,7 +175,7 @@ class _Text03(_Table03, _Text04):
         super().__init__(path, context._replace(choices=context.choices | {"unnamed field": "last"}))
 
 
-class _Fcs03(_Matrix03, FcsFile):
+class _Fcs03(_Matrix03, _Fcs05):
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context._replace(choices=context.choices | {"names": "$PnS"}))
 
@@ -173,7 +215,13 @@ class Header03(Header):
         return super()._identify_columns([Column(column.name) for column in columns])
 
 
-READERS_04: Readers = {AnnDataFile: _AnnData04, MatrixMarketFile: _MatrixMarket04, TextTable: _Text04}
+READERS_05: Readers = {
+    AnnDataFile: _AnnData05,
+    MatrixMarketFile: _MatrixMarket05,
+    ParquetTable: _Parquet05,
+    FcsFile: _Fcs05,
+}
+READERS_04: Readers = READERS_05 | {AnnDataFile: _AnnData04, MatrixMarketFile: _MatrixMarket04, TextTable: _Text04}
 READERS_03: Readers = {
     AnnDataFile: _AnnData03,
     TenxHdf5File: _TenxHdf503,

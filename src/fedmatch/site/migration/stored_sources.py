@@ -18,7 +18,15 @@ from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.markers import Assignment
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
-from fedmatch.site.migration.readers import READERS_03, READERS_04, READERS_V1, Header03, open_file
+from fedmatch.site.migration.readers import (
+    READERS_03,
+    READERS_04,
+    READERS_05,
+    READERS_V1,
+    CellMetadata05,
+    Header03,
+    open_file,
+)
 from fedmatch.site.migration.version_1 import classify_stored_columns
 
 
@@ -27,7 +35,18 @@ def _match_any_case(column: pd.Categorical, exclusion: Exclusion) -> Array:
     return np.isin(column.codes, codes + find_excluded_codes(column, exclusion, allows_absent=True))
 
 
-class _Source04(FileSource):
+class _Source05(FileSource):
+    _metadata_type = CellMetadata05
+
+    def _order_features(self, part: Part, indices: dict[str, int], gene_ids: Sequence[str]) -> list[int]:
+        return [indices[name] for name in self.feature_names]
+
+    def _read_all_coordinates(self) -> Array | None:
+        coordinates = self._read_file_coordinates()
+        return self._read_metadata_coordinates() if coordinates is None else coordinates
+
+
+class _Source04(_Source05):
     def _match_exclusion(self, exclusion: Exclusion) -> Array:
         if exclusion.is_withdrawal:
             return _match_any_case(self.read_column(exclusion.column), exclusion)
@@ -47,7 +66,7 @@ def _concatenate_verbatim(parts: list[pd.Categorical]) -> pd.Categorical:
     return parts[0] if len(parts) == 1 else concatenate_annotations(parts, unifies_spellings=False)
 
 
-class _Source03(FileSource):
+class _Source03(_Source05):
     _header_type = Header03
 
     def _list_features(self, part: Part) -> dict[int, Assignment]:
@@ -94,6 +113,8 @@ def open_stored_source(
     """Like `open_source`, but any release may have written `stored`."""
     if stored is None or CURRENT_RULES.items() <= stored.file_choices[0].items():
         return open_source(path, side, options, stored=stored, value_scale=value_scale)
+    if stored.file_choices[0].get("rules") == "0.5":
+        return _Source05(path, side, options, partial(open_file, READERS_05), stored, value_scale)
     if stored.header_indices:
         return _Source04(path, side, options, partial(open_file, READERS_04), stored, value_scale)
     stored = replace(stored, header_indices=(0,) * len(stored.file_choices))
