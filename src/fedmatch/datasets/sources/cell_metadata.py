@@ -81,10 +81,14 @@ class CellMetadata:
         return list(dict.fromkeys([*find_id_columns(self._headers), *self._indices[:2], *self._indices[-1:]]))
 
     def _search_keys(self, indices: Iterable[int]) -> list[Key]:
-        """Return those of the columns `indices` that list all of some evenly spaced cell names."""
+        """Return those of the columns `indices` that have some evenly spaced cell names; all, if they hold numbers."""
         names = self._cell_names.values
         probe = pc.unique(names[:: 1 + len(names) // _PROBE_NAME_COUNT])
-        return [self._read_key(index) for index in self._table.find_columns_with(probe, indices)]
+        return [
+            self._read_key(index)
+            for index, count in self._table.count_values(probe, indices).items()
+            if count >= (1 if self._table.columns[index].content == "keys" else len(probe))
+        ]
 
     def _is_position(self, key: Key) -> bool:
         return bool(ROW_NUMBER_HEADER.fullmatch(self._headers[key.indices[0]])) and are_row_numbers(key.values)
@@ -124,9 +128,11 @@ class CellMetadata:
             raise InputError(f"its columns {columns} list cell names in different rows; keep only the right one")
         return best
 
-    def check_positions(self) -> None:
-        """Raise InputError unless the table has exactly the positional names of the source."""
-        if not (self._cell_names.positional_prefixes and self._key.has_matches):
+    def check_names(self) -> None:
+        """Raise InputError unless the table has some name of the source, and exactly its positional ones."""
+        if not self._key.has_matches:
+            self.check_complete(None)
+        if not self._cell_names.positional_prefixes:
             return
         is_unused = np.ones(len(self._key.values), bool)
         is_unused[self._key.rows.drop_null().to_numpy()] = False

@@ -179,13 +179,13 @@ class CellTable(CellFile):
         parts = [batch[index] for batch in self._read_batches({index: data_type})]
         return pa.chunked_array(parts, data_type).combine_chunks()
 
-    def find_columns_with(self, values: pa.Array, indices: Iterable[int]) -> list[int]:
-        """Return those of the columns `indices` that have each of the distinct `values` in some row."""
+    def count_values(self, values: pa.Array, indices: Iterable[int]) -> dict[int, int]:
+        """Return how many of the distinct `values` each of the columns `indices` has."""
         found: dict[int, set[str]] = {index: set() for index in indices}
         for batch in self._read_batches(dict.fromkeys(found, pa.string())) if found else ():
             for index, text in batch.items():
                 found[index].update(pc.unique(text.filter(pc.is_in(text, values))).to_pylist())
-        return [index for index in found if len(found[index]) == len(values)]
+        return {index: len(texts) for index, texts in found.items()}
 
     def _get_decimal_mark(self, numeric_indices: list[int]) -> str:
         return "."

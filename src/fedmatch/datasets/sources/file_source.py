@@ -373,7 +373,7 @@ class FileSource(CellSource):
                 raise InputError("the cell metadata must be a CSV, TSV or Parquet table")
             id_columns = self._id_columns if len(self._parts) == 1 else ()
             self._metadata = self._metadata_type(table, CellNames(names, id_columns, tuple(self._positional_prefixes)))
-            self._metadata.check_positions()
+            self._metadata.check_names()
         self._details["cell metadata key"] = self._metadata.key_description
         self.column_names = tuple(dict.fromkeys([*self.column_names, *self._metadata.columns]))
 

@@ -72,7 +72,7 @@ class CellMetadata05(CellMetadata):
     def _select_key(self) -> Key:
         return min(map(self._read_key, self._list_usual_key_columns()), key=lambda key: key.rows.null_count)
 
-    def check_positions(self) -> None:
+    def check_names(self) -> None:
         """Positional names joined like any others."""
 
     def _find_coordinate_columns(self) -> list[list[int]]:
