@@ -42,9 +42,9 @@ def test_missing_target_of_a_series_casts_no_vote():
 
 
 def test_map_that_a_spreadsheet_saved_equals_a_clean_one(tmp_path):
-    text = 'Label;Atlas_Label;Site\r\n"T; naïve";T;\r\nNA;NA;a\r\nDoublet;;\r\n;;\r\n'
+    text = 'Label;Atlas_Label;Site\r\n"T; naïve";T;\r\nNone;None;a\r\nDoublet;;\r\n;;\r\n'
     (path := tmp_path / "map.csv").write_text(text, encoding="utf-8-sig")
-    assert create_label_rules(path) == create_label_rules({"T; naïve": "T", ("a", "NA"): "NA", "Doublet": None})
+    assert create_label_rules(path) == create_label_rules({"T; naïve": "T", ("a", "None"): "None", "Doublet": None})
 
 
 @pytest.mark.parametrize(
