@@ -2,6 +2,7 @@
 
 import configparser
 import json
+import shutil
 import subprocess
 import sys
 from contextlib import suppress
@@ -16,7 +17,7 @@ from fedmatch.deploy.nodes import Node
 from fedmatch.deploy.ports import PortReservations
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.governance.policy import Policy, load_policy
-from fedmatch.site.storage.workers import list_worker_directories, read_worker_config, remove_worker
+from fedmatch.site.storage.workers import WorkerConfig, list_worker_directories, read_worker_config, remove_worker
 from fedmatch.transport.config import ServerAddress, load_node_config, write_node_config
 from tests.system.commands import run_command, wait_until
 
@@ -148,6 +149,28 @@ def test_workers_of_an_inventory_keep_their_keys_and_stay_removed(tmp_path):
     assert (worker_directory / "key.pem").read_bytes() == key
     assert [read_worker_config(path).port for path in list_worker_directories(site_directory)] == [8446]
     assert run_command("check", "--directory", worker_directory).stdout.startswith("ok")
+
+
+@pytest.mark.parametrize("revoker", ["steward", "inventory"])
+def test_copy_of_generated_files_admits_no_revoked_worker(tmp_path, revoker):
+    def deploy_workers(*workers):
+        write_deployment(Inventory(nodes, workers), tmp_path / "consortium")
+        shutil.copytree(tmp_path / "consortium/nodes/north", tmp_path / "host", dirs_exist_ok=True)
+        return [path.name for path in list_worker_directories(tmp_path / "host")]
+
+    nodes = Node("hub", "server", "hub.example", 8443), Node("north", "site", "north.example")
+    worker = Worker("w1", "north", "w1.example", 8445)
+    assert deploy_workers(worker) == ["w1"]
+    if revoker == "steward":
+        remove_worker(tmp_path / "host", "w1")
+        assert deploy_workers(worker) == []
+    assert deploy_workers() == []
+    assert deploy_workers(worker) == ["w1"]
+
+
+def test_worker_with_an_invalid_host_is_refused():
+    with pytest.raises(InputError, match="invalid host"):
+        WorkerConfig("w1", "w1..example", 8445, "0.0.0.0")
 
 
 def test_inventory_admits_no_worker_at_a_site_with_its_own_key():

@@ -5,7 +5,9 @@ import sys
 
 import pytest
 
+from fedmatch.errors import UnavailableError
 from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.storage import leftovers
 from fedmatch.site.storage.catalog import create_catalog_store
 from tests.archives.archive import extract_archive
 from tests.site.sites import create_site
@@ -34,12 +36,13 @@ def test_killed_report_leaves_no_file(tmp_path):
 
 
 @pytest.mark.parametrize("root_index", [0, 1])
-def test_erasure_deletes_a_temporary_registration_unless_it_is_being_written(tmp_path, root_index):
+def test_erasure_deletes_a_temporary_registration_unless_it_is_being_written(tmp_path, monkeypatch, root_index):
+    monkeypatch.setattr(leftovers, "_LOCK_TIMEOUT_SECONDS", 0.05)
     store = create_catalog_store(layout := create_site(tmp_path))
     path = store.roots[root_index] / f".blood.json.{'0' * 32}.tmp"
     path.parent.mkdir(parents=True, exist_ok=True)
     path.touch()
-    with store.exclude_repairs():
+    with store.exclude_repairs(), pytest.raises(UnavailableError, match=path.name):
         complete_erasures(layout)
     assert path.exists()
     complete_erasures(layout)

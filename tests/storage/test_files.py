@@ -21,17 +21,25 @@ def test_directory_lock_waits_for_an_exiting_holder_but_not_for_a_serving_one(tm
 
 
 @pytest.mark.parametrize("link_name", ["run", "run/part"])
-@pytest.mark.parametrize("target_kind", ["file", "directory", "missing"])
+@pytest.mark.parametrize("target_kind", ["file", "directory"])
 def test_deletion_includes_the_target_of_a_link(tmp_path, link_name, target_kind):
     link, target = tmp_path / "site" / link_name, tmp_path / "moved"
     link.parent.mkdir(parents=True)
     link.symlink_to(target)
     if target_kind == "directory":
         target.mkdir()
-    if target_kind != "missing":
-        (target / "part" if target_kind == "directory" else target).write_bytes(b"cells")
+    (target / "part" if target_kind == "directory" else target).write_bytes(b"cells")
     files.delete_path(tmp_path / "site" / "run")
     assert list(tmp_path.rglob("*")) == [tmp_path / "site"]
+
+
+@pytest.mark.parametrize("link_name", ["run", "run/part"])
+def test_link_with_a_missing_target_stays_and_is_reported(tmp_path, link_name):
+    (link := tmp_path / link_name).parent.mkdir(exist_ok=True)
+    link.symlink_to(tmp_path / "unmounted" / "part")
+    with pytest.raises(OSError, match="not mounted"):
+        files.delete_path(tmp_path / "run")
+    assert link.is_symlink()
 
 
 def test_link_to_a_parent_directory_is_refused(tmp_path):

@@ -44,11 +44,11 @@ def test_command_reports_a_lack_of_memory_without_a_traceback(monkeypatch, capsy
     assert capsys.readouterr().err.startswith("error: the command ran out of memory; this process may use ")
 
 
-def test_release_job_without_memory_is_unavailable_and_logs_the_limit(tmp_path, monkeypatch, capsys):
+def test_release_job_without_memory_is_unavailable_and_logs_the_limit(tmp_path, monkeypatch, caplog):
     monkeypatch.setattr(job_computation, "load_layout", lambda _: bytearray(sys.maxsize // 2))
     output = job_computation.compute_output(tmp_path, SimpleNamespace(dataset_name="blood", dataset_digest=""))
     assert output.result.kind == "unavailable"
-    assert "ran out of memory; this process may use" in capsys.readouterr().err
+    assert "ran out of memory; this process may use" in caplog.text
 
 
 def test_python_functions_report_a_lack_of_memory_with_the_limit(tmp_path, monkeypatch):

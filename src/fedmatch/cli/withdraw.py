@@ -34,7 +34,7 @@ def withdraw_site_donor(
     may_publish: PublishFlag = False,
 ) -> None:
     """Stop all use of a person's cells, delete them for good, and prepare their datasets again without them."""
-    from fedmatch.site.daemon.workers.remote.dialer import probe_workers
+    from fedmatch.site.daemon.workers.remote.dialer import list_uncleared_workers
     from fedmatch.site.donors.registry import read_registry
     from fedmatch.site.governance.confirmation import check_disks_are_not_in_use, confirm_withdrawals
     from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
@@ -73,10 +73,11 @@ def withdraw_site_donor(
     except (FedmatchError, OSError) as error:  # A missing key or certificate must not prevent the successors.
         problems.append(f"the withdrawal is in effect at this site, but too few servers hold it: {error}")
     _print_scope(layout, scope := find_scope(layout, person), verb)
-    for name, cause in probe_workers(layout.directory).items():
-        if cause:
-            print(f"Worker {name} is unavailable: {cause}. If it is frozen, it holds the cells until it resumes.")
-    prepare_successors(layout, scope.registrations)
+    try:
+        prepare_successors(layout, scope.registrations)
+    except OSError as error:
+        problems.append(f"cannot prepare a successor: {error}")
+    problems += list_uncleared_workers(layout.directory, {version.digest for version in scope.versions})
     print("Source files, earlier exports and backups still hold the donor; this command does not change them.")
     if problems:
         raise UnavailableError("\n".join(problems))

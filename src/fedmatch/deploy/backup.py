@@ -43,7 +43,9 @@ from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.migration.tombstones import REQUEST_DIRECTORY_NAME
 from fedmatch.site.state import kinds
+from fedmatch.site.state.identity import is_directory_of
 from fedmatch.site.state.log_segments import LogSegments
+from fedmatch.site.state.volumes import check_former_directories
 from fedmatch.site.storage.catalog import ReportProgress
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
@@ -52,6 +54,7 @@ from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
 from fedmatch.site.storage.secret import create_secret_store
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
+from fedmatch.site.storage.workers import REMOVED_WORKERS
 from fedmatch.storage.continuity import invalidate_ctime_marker
 from fedmatch.storage.files import LOCK_FILE_NAME, create_directory, replace_file, sync_path, write_file
 from fedmatch.storage.limits import check_disk_space
@@ -169,7 +172,7 @@ def _add_site_files(
                 continue
         _add_file(archive, f"mirror/{path}", mirror / path)
     losses += sorted(unreadable_paths - readable_paths)
-    for name in (layout.catalog_directory.name, REQUEST_DIRECTORY_NAME, *DIRECTORY_NAMES):
+    for name in (layout.catalog_directory.name, REQUEST_DIRECTORY_NAME, REMOVED_WORKERS, *DIRECTORY_NAMES):
         for path in _list_files(layout.directory / name):
             if name == layout.catalog_directory.name and not _is_readable(layout.directory / name / path):
                 losses += {f"{name}/{path}"} - readable_paths
@@ -382,7 +385,19 @@ def restore_backup(
         _check_restored_runs(layout, backup_path)
     if manifest.role == "site":
         _complete_site(layout)
+        _record_original_directories(layout, manifest)
     return manifest
+
+
+def _record_original_directories(layout: SiteLayout, manifest: Manifest) -> None:
+    """A mirror or data directory that has survived on this machine keeps the data that later erasures delete."""
+    paths = map(Path, filter(None, (manifest.config.data_directory, manifest.config.mirror_directory)))
+    try:
+        check_former_directories(
+            layout, (path for path in paths if path.is_absolute() and is_directory_of(path, manifest.name))
+        )
+    except UnavailableError as error:
+        _LOGGER.warning("the site does not start yet, because %s", error)
 
 
 def _complete_site(layout: SiteLayout) -> None:

@@ -28,10 +28,12 @@ from fedmatch.site.storage.workers import (
     WorkerConfig,
     admit_worker,
     get_worker_directory,
+    list_worker_directories,
     read_worker_config,
+    remove_worker,
     write_worker_config,
 )
-from fedmatch.storage.files import create_directory, write_file
+from fedmatch.storage.files import create_directory, delete_path, write_file
 from fedmatch.transport.config import NodeConfig, load_node_config
 
 RESEARCHER_DIRECTORY_NAME = "researcher"
@@ -154,6 +156,20 @@ def _write_worker(directory: Path, worker: Worker, listen_host: str) -> None:
             write_worker_config(target, replace(read_worker_config(target), host=worker.host, port=worker.port))
 
 
+def _remove_unlisted_workers(inventory: Inventory, directory: Path) -> None:
+    """Revoke the generated workers that `inventory` lacks. A copy of the site's directory takes that to its host."""
+    listed = {(worker.site, worker.name) for worker in inventory.workers}
+    for site in (node.name for node in inventory.nodes if node.role == "site"):
+        for path in list_worker_directories(site_directory := get_node_directory(directory, site)):
+            worker_directory = get_node_directory(directory, path.name)
+            is_generated = (worker_directory / WORKER_FILE).exists() and (
+                read_worker_config(worker_directory).pair_id == read_worker_config(path).pair_id
+            )
+            if is_generated and (site, path.name) not in listed:
+                remove_worker(site_directory, path.name)
+                delete_path(worker_directory)
+
+
 def write_deployment(inventory: Inventory, directory: Path) -> None:
     defaults = NodeConfig(listen_host=inventory.listen_host, round_deadline_seconds=inventory.round_deadline_seconds)
     create_nodes(directory, inventory.nodes, defaults)
@@ -163,6 +179,7 @@ def write_deployment(inventory: Inventory, directory: Path) -> None:
             _write_start_files(inventory, directory, files, node.name, node.role)
             if node.role == "site":  # A later copy to the host must not replace the steward's policy.toml.
                 write_file(get_node_directory(directory, node.name) / "policy.template.toml", POLICY_TEMPLATE.encode())
+        _remove_unlisted_workers(inventory, directory)
         for worker in inventory.workers:
             _write_worker(directory, worker, inventory.listen_host)
             _write_start_files(inventory, directory, files, worker.name, "worker")

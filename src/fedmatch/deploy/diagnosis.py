@@ -169,7 +169,7 @@ def _check_storage(directory: Path) -> str:
         create_directory(path)
         _check_writable(path)
     check_mirror_owner(layout, read_identity(directory).name)
-    layout.record_mount_points()
+    layout.check_former_directories()
     return "writable"
 
 

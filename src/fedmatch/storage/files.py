@@ -17,6 +17,7 @@ from fedmatch.storage.direct import DirectWriter
 from fedmatch.storage.mount_points import check_pinned_mount_point
 
 LOCK_FILE_NAME = "service.lock"
+TEMPORARY_PATTERN = ".*.tmp"
 _LOCK_TIMEOUT_SECONDS = 10.0
 """A killed process keeps its lock until its last thread has exited, which takes seconds on a busy machine."""
 _READ_BYTES = 64 << 10
@@ -70,6 +71,7 @@ def create_directory(directory: Path, owner_path: Path | None = None) -> None:
     """Create `directory` and its missing parents durably, accessible to the owner only."""
     check_pinned_mount_point(directory)
     if not directory.is_dir():
+        check_link_target(directory)
         owner_path = _OWNER_PATHS.get(directory, owner_path)
         create_directory(directory.parent, owner_path)
         directory.mkdir(mode=0o700, exist_ok=True)
@@ -77,15 +79,21 @@ def create_directory(directory: Path, owner_path: Path | None = None) -> None:
         sync_path(directory.parent)
 
 
+def _create_temporary_path(path: Path) -> Path:
+    return path.with_name(f".{path.name}.{uuid.uuid4().hex}.tmp")
+
+
 @contextmanager
-def _rename_on_success(path: Path, mode: int) -> Iterator[tuple[Path, int]]:
+def _rename_on_success(path: Path, mode: int, deletes_link_target: bool = False) -> Iterator[tuple[Path, int]]:
     """Yield a new file and its descriptor. One that is opened after a failed write may not report the error."""
     check_pinned_mount_point(path.parent)
-    temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}.tmp")
+    temporary_path = _create_temporary_path(path)
     try:
         with open_descriptor(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode) as descriptor:
             yield temporary_path, descriptor
             os.fsync(descriptor)
+        if deletes_link_target:
+            delete_link(path)
         temporary_path.replace(path)
     except BaseException:
         temporary_path.unlink(missing_ok=True)
@@ -102,9 +110,12 @@ def replace_file(path: Path) -> Iterator[Path]:
         sync_path(temporary_path)
 
 
-def write_file(path: Path, *parts: bytes, mode: int = 0o600) -> None:
-    """Replace `path` with the concatenation of `parts` atomically and durably."""
-    with _rename_on_success(path, mode) as (_, descriptor), os.fdopen(descriptor, "wb", closefd=False) as file:
+def write_file(path: Path, *parts: bytes, mode: int = 0o600, deletes_link_target: bool = False) -> None:
+    """Replace `path` with the concatenation of `parts` atomically and durably. See also `delete_link`."""
+    with (
+        _rename_on_success(path, mode, deletes_link_target) as (_, descriptor),
+        os.fdopen(descriptor, "wb", closefd=False) as file,
+    ):
         file.writelines(parts)
 
 
@@ -170,16 +181,35 @@ def is_any_of(path: Path, other_paths: Iterable[Path]) -> bool:
     return False
 
 
-def _delete_link(link: Path) -> None:
-    """Delete the target first, so that a kill leaves the link for the next attempt."""
-    if link.exists():
-        target = link.resolve()
-        if link.parent.resolve().is_relative_to(target) or link.lstat().st_uid not in (0, target.stat().st_uid):
+def check_link_target(link: Path) -> None:
+    """Raise `OSError` for a dangling link, unless it is what an interrupted `delete_link` has left."""
+    if link.is_symlink() and not (link.exists() or link.match(TEMPORARY_PATTERN)):
+        reason = (
+            f"the link's target {link.readlink()} is missing, and may be on a volume that is not mounted; mount it, "
+            "or delete the link if the target is gone for good"
+        )
+        raise OSError(errno.ENODEV, reason, str(link))
+
+
+def delete_link(path: Path) -> None:
+    """If `path` is a symbolic link, delete it with its target. A rename over it would leave the target behind.
+
+    The link gets a temporary name before its target goes, so that a kill leaves it for the next `delete_path`.
+    """
+    if not path.is_symlink():
+        return
+    check_link_target(path)
+    if path.exists():
+        target = path.resolve()
+        if path.parent.resolve().is_relative_to(target) or path.lstat().st_uid not in (0, target.stat().st_uid):
             reason = f"the link's target {target} contains it or has another owner; delete the data there, and the link"
-            raise PermissionError(errno.EPERM, reason, str(link))
+            raise PermissionError(errno.EPERM, reason, str(path))
+        if not path.match(TEMPORARY_PATTERN):
+            path = path.rename(_create_temporary_path(path))
+            sync_path(path.parent)
         delete_path(target)
-    link.unlink()
-    sync_path(link.parent)
+    path.unlink(missing_ok=True)
+    sync_path(path.parent)
 
 
 def delete_path(path: Path) -> None:
@@ -187,11 +217,11 @@ def delete_path(path: Path) -> None:
 
     A symbolic link, at `path` or below it, stands for data that was moved elsewhere, so its target is deleted too.
     """
+    check_pinned_mount_point(path)
     while path.exists() or path.is_symlink():
         with suppress(FileNotFoundError):
             for item in [path] if path.is_symlink() or not path.is_dir() else list(path.rglob("*")):
-                if item.is_symlink():
-                    _delete_link(item)
+                delete_link(item)
             shutil.rmtree(path) if path.is_dir() else path.unlink()
         sync_path(path.parent)
 

@@ -1,10 +1,22 @@
-"""Keeps a process from writing to a directory whose volume has been mounted or unmounted since it opened it."""
+"""Keeps a process from changing a directory whose volume has been mounted or unmounted since it opened it."""
 
 import errno
 import os
+from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 
-_PINNED_MOUNT_POINTS: dict[Path, Path] = {}
+
+@dataclass
+class _Pin:
+    directory: Path
+    mount_point: Path
+    inode: tuple[int, int] | None = None
+    """The directory's device and inode when it last had `mount_point`. Comparing them takes one system call."""
+
+
+_PINS: dict[tuple[str, ...], _Pin] = {}
+"""The pinned directories by their `parts`."""
 
 
 def find_mount_point(directory: Path) -> Path:
@@ -13,10 +25,23 @@ def find_mount_point(directory: Path) -> Path:
 
 
 def pin_mount_point(directory: Path) -> None:
-    _PINNED_MOUNT_POINTS[directory] = find_mount_point(directory)
+    _PINS[directory.parts] = _Pin(directory, find_mount_point(directory))
 
 
-def check_pinned_mount_point(directory: Path) -> None:
-    """Raise `OSError` if `directory` is pinned and now has another mount point."""
-    if (expected := _PINNED_MOUNT_POINTS.get(directory)) and (actual := find_mount_point(directory)) != expected:
-        raise OSError(errno.ENODEV, f"its mount point has changed from {expected} to {actual}", str(directory))
+def _check_pin(pin: _Pin) -> None:
+    inode = None
+    with suppress(OSError):
+        inode = (status := pin.directory.stat()).st_dev, status.st_ino
+    if inode is None or inode != pin.inode:
+        if (actual := find_mount_point(pin.directory)) != pin.mount_point:
+            reason = f"its mount point has changed from {pin.mount_point} to {actual}"
+            raise OSError(errno.ENODEV, reason, str(pin.directory))
+        pin.inode = inode
+
+
+def check_pinned_mount_point(path: Path) -> None:
+    """Raise `OSError` if `path` is or lies in a pinned directory that now has another mount point."""
+    parts = path.parts
+    for length in range(len(parts), 0, -1):
+        if pin := _PINS.get(parts[:length]):
+            _check_pin(pin)

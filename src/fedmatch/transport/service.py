@@ -2,7 +2,6 @@
 
 import asyncio
 import gc
-import json
 import logging
 import os
 import signal
@@ -21,6 +20,7 @@ from fedmatch.pki.identity import CERTIFICATE_FILE
 from fedmatch.pki.signatures import read_identity
 from fedmatch.system import PARENT_PID_VARIABLE
 from fedmatch.transport.config import NodeConfig, load_node_config
+from fedmatch.transport.json_log import configure_logging
 
 logger = logging.getLogger(__name__)
 
@@ -29,41 +29,15 @@ _EXPIRY_CHECK_SECONDS = 3600
 _PARENT_CHECK_SECONDS = 1.0
 _GC_ALLOCATION_COUNT = 10_000
 """The default of 700 is a few messages, whose objects a collection would find alive and keep traversing."""
-_STANDARD_RECORD_FIELDS = {*vars(logging.makeLogRecord({})), "message"}
 _CERTIFICATE_EXPIRY = prometheus_client.Gauge(
     "fedmatch_certificate_expiry_timestamp_seconds", "Unix time at which this node's certificate expires."
 )
 
 
-class JsonFormatter(logging.Formatter):
-    """Formats a record, with its `extra` fields, as one line of JSON."""
-
-    def __init__(self, name: str, role: str) -> None:
-        super().__init__()
-        self._name, self._role = name, role
-
-    def format(self, record: logging.LogRecord) -> str:
-        fields = {
-            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
-            "level": record.levelname.lower(),
-            "node": self._name,
-            "role": self._role,
-            "logger": record.name,
-            "message": record.getMessage(),
-        }
-        fields.update((name, value) for name, value in vars(record).items() if name not in _STANDARD_RECORD_FIELDS)
-        if record.exc_info:
-            fields["exception"] = self.formatException(record.exc_info)
-        return json.dumps(fields, default=str)
-
-
 def run_process(name: str, role: str, main: Coroutine[Any, Any, None]) -> None:
     """Run `main` until it ends, or until SIGTERM or SIGINT cancels it."""
     with closing(main):
-        handler = logging.StreamHandler()
-        handler.setFormatter(JsonFormatter(name, role))
-        logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
-        logging.captureWarnings(True)
+        configure_logging(name, role)
         gc.freeze()  # Full collections would otherwise traverse the objects of all imported modules.
         gc.set_threshold(_GC_ALLOCATION_COUNT)
         uvloop.run(_run_until_signal(main))

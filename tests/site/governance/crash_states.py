@@ -42,7 +42,7 @@ def collect_crash_states(directory, output_directory, run_command):
     return copies
 
 
-def run_until_killed(run_command, operation_count):
+def run_until_killed(run_command, operation_count, operations=_OPERATIONS):
     """Call `run_command` in a child that is killed before file operation `operation_count`; return whether it was."""
     with warnings.catch_warnings(action="ignore", category=DeprecationWarning):  # The child uses no inherited thread.
         pid = os.fork()
@@ -61,7 +61,7 @@ def run_until_killed(run_command, operation_count):
         return call_operation
 
     try:
-        for name in _OPERATIONS:
+        for name in operations:
             setattr(os, name, wrap_operation(getattr(os, name)))
         run_command()
         os._exit(0)

@@ -77,7 +77,7 @@ def test_site_continues_without_its_volume(site, remedy):
         site.is_mounted = True
     elif remedy == "copied files":
         site.volume.replace(site.mount_point)
-    else:
+    if remedy != "new volume":
         (site.directory / "mount-points").unlink()
     site.repair_files()
     assert (site.mount_point / "results" / site.run_id).exists()
@@ -139,3 +139,23 @@ def test_process_writes_nothing_after_a_lazy_unmount_and_continues_after_the_mou
     site.is_mounted = True
     store.write_file("0" * 32, result)
     assert (site.mount_point / "results" / ("0" * 32)).exists()
+
+
+@pytest.mark.parametrize("name", [".mirror-of-rna", "results"])
+def test_file_below_the_mount_point_does_not_pass_for_the_volume(site, name):
+    (site.mount_point / name).touch()
+    with pytest.raises(UnavailableError, match="is not mounted"):
+        site.repair_files()
+
+
+def test_process_changes_nothing_in_a_volume_that_covers_its_directory(site):
+    (site.directory / "mount-points").unlink()
+    site.repair_files()
+    store = RunStorage(load_layout(site.directory)).result_store
+    result = store.read_file(site.run_id)
+    site.mount_point.rename(site.volume.with_name("hidden"))
+    site.volume.rename(site.mount_point)
+    site.is_mounted = True
+    for change in (lambda: store.write_file("0" * 32, result), lambda: store.delete_file(site.run_id)):
+        with pytest.raises(OSError, match="mount point has changed"):
+            change()

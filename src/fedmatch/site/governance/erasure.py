@@ -27,7 +27,6 @@ from fedmatch.site.migration.sheets import erase_withdrawn_rows
 from fedmatch.site.storage.catalog import (
     Registration,
     ReportProgress,
-    create_catalog_store,
     delete_registration,
     list_all_registrations,
     list_registrations,
@@ -48,18 +47,17 @@ from fedmatch.site.storage.datasets import (
     read_withdrawn_rows,
 )
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.leftovers import check_link_targets, delete_temporary_files
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import create_scratch_directory, remove_scratch_directories
 from fedmatch.site.storage.tombstones import (
-    DIRECTORY_NAMES,
     DatasetRemoval,
-    create_tombstone_store,
     read_removed_runs,
     read_tombstones,
     replicate_tombstones,
 )
-from fedmatch.storage.files import delete_path, lock_file
+from fedmatch.storage.files import check_link_target, delete_path
 from fedmatch.storage.limits import check_disk_space
 
 _SHARING_RECORD_NAME = re.compile(r"\.?(protein|rna)-[0-9a-f]{64}")
@@ -67,7 +65,6 @@ _SHARING_RECORD_NAME = re.compile(r"\.?(protein|rna)-[0-9a-f]{64}")
 
 def _delete_removed_runs(layout: SiteLayout) -> None:
     storage, removed_runs = RunStorage(layout), read_removed_runs(layout)
-    storage.delete_temporary_results(removed_runs)
     for run_id in sorted(storage.list_run_ids() & removed_runs.keys()):
         storage.delete_run_files(run_id)
 
@@ -119,17 +116,6 @@ def _delete_sharing_records(layout: SiteLayout) -> None:
             (root / "sharing").rmdir()
 
 
-def _delete_temporary_files(layout: SiteLayout) -> None:
-    """A killed write leaves a file with a sample sheet or a donor's id. A running one holds the store's lock."""
-    for store, pattern in (
-        (create_catalog_store(layout), ".*.json.*.tmp"),
-        *((create_tombstone_store(layout, name), ".*.tmp") for name in DIRECTORY_NAMES),
-    ):
-        for path in (path for root in store.roots for path in root.glob(pattern)):
-            with suppress(BlockingIOError), lock_file(store.lock_path, is_blocking=False):
-                delete_path(path)
-
-
 class ResultRedactor:
     """Finds the erased cells of a dataset once for consecutive runs, and keeps a byte for each of its cells."""
 
@@ -149,6 +135,9 @@ class ResultRedactor:
         """
         for digest in map(record.request.spec.get_dataset, SIDES):
             if withdrawals := list_withdrawals(self._layout, digest):
+                for path in self._storage.result_store.get_paths(record.run_id):
+                    check_link_target(path.parent)
+                    check_link_target(path)
                 if self._storage.has_result(record.run_id):
                     self._storage.redact_result(record.run_id, self._find_cells(digest, len(withdrawals)))
                 # Until its redaction, a result of release 0.1.0 needs one.
@@ -307,7 +296,7 @@ def complete_erasures(layout: SiteLayout, report_progress: ReportProgress = lamb
         _delete_removed_datasets,
         delete_unreferenced_cells,
         _delete_sharing_records,
-        _delete_temporary_files,
+        delete_temporary_files,
         remove_scratch_directories,
         replicate_tombstones,
         _delete_withdrawn_partitions,
@@ -318,6 +307,8 @@ def complete_erasures(layout: SiteLayout, report_progress: ReportProgress = lamb
         ),
         erase_withdrawn_rows,
         _audit_erasures,
+        check_link_targets,
+        SiteLayout.check_former_directories,
     ]
     errors = []
     for step in steps:

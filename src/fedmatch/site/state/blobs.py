@@ -14,7 +14,7 @@ from typing import Any, Generic, TypeVar
 
 from fedmatch.site.state.content import encode_content, read_content, write_copies
 from fedmatch.site.state.kinds import Directories, StoredKind
-from fedmatch.storage.files import copy_file, create_directory, delete_path, lock_file
+from fedmatch.storage.files import copy_file, create_directory, delete_link, delete_path, lock_file
 
 HEX_NAME_PATTERN = "[0-9a-f]*"
 _LOGGER = logging.getLogger(__name__)
@@ -125,6 +125,7 @@ class MirroredStore(Generic[_Content]):
             for path in () if status.is_lost else status.damaged_paths:
                 _LOGGER.log(logging.WARNING if path.exists() else logging.INFO, "restoring %s from another copy", path)
                 create_directory(path.parent)
+                delete_link(path)
                 if source is None:
                     write_copies([path], self.encode_copy(status.content))
                 else:
@@ -136,7 +137,7 @@ def create_store(
     layout: Directories, kind: StoredKind, read_copy: Callable[[Path], _Content | None], **options: Any
 ) -> MirroredStore[_Content]:
     """`options` are further fields of `MirroredStore`."""
-    roots, lock_path = kind.get_roots(layout), layout.directory / f"{kind.name}.lock"
+    roots, lock_path = kind.get_roots(layout), kind.get_lock_path(layout)
     return MirroredStore(kind.description or kind.name, roots, lock_path, read_copy, pattern=kind.pattern, **options)
 
 

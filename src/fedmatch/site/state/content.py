@@ -36,7 +36,7 @@ def encode_content(content: msgspec.Struct) -> tuple[bytes, ...]:
 def write_copies(paths: Iterable[Path], parts: tuple[bytes, ...]) -> None:
     for path in paths:
         create_directory(path.parent)
-        write_file(path, *parts)
+        write_file(path, *parts, deletes_link_target=True)
 
 
 def write_content(path: Path, content: msgspec.Struct) -> None:

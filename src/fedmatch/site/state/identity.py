@@ -1,19 +1,17 @@
 """Whether a site's directories are its own and current.
 
 A copy or a restored backup may lack later erasures. Two sites that share a directory would replace each other's half of
-a result. A volume that is not mounted looks like an empty disk, and a mount hides the files below it from erasures.
+a result.
 """
 
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-import msgspec
-
-from fedmatch.errors import InputError, UnavailableError
-from fedmatch.site.state.content import read_content, write_content
+from fedmatch.errors import InputError
 from fedmatch.site.state.kinds import Directories
+from fedmatch.site.state.volumes import check_former_directories
 from fedmatch.storage.continuity import (
     count_ctime_marker_links,
     delete_ctime_marker,
@@ -25,7 +23,6 @@ from fedmatch.storage.continuity import (
     write_ctime_marker,
 )
 from fedmatch.storage.files import create_directory, write_file
-from fedmatch.storage.mount_points import find_mount_point, pin_mount_point
 
 _NODE_MARKER_DIRECTORY = ".continuity"
 """This directory holds the ctime marker that stands for the node directory, whose own is the steward's confirmation."""
@@ -36,8 +33,6 @@ _USER_FILE = ".directory-id"
 _DATA_PREFIX, _MIRROR_PREFIX = ".data-of-", ".mirror-of-"
 """A marker is empty and has the site's name in its own, so it has no content that could become corrupt."""
 _DESCRIPTIONS = {_DATA_PREFIX: "data directory", _MIRROR_PREFIX: "mirror"}
-_MOUNT_POINTS_FILE = "mount-points"
-"""A file in the node directory. It describes this machine, so a backup omits it."""
 
 
 def _holds_for_any(predicate: Callable[[Path], bool], *directories: Path) -> bool:
@@ -171,47 +166,9 @@ def claim_mirror(layout: Directories, site: str) -> None:
                 create_directory(path.parent)
                 write_file(path)
     check_mirror_owner(layout, site)  # Another site may have claimed it at the same time.
-    record_mount_points(layout.directory, (layout.data_directory, layout.mirror_directory))
+    check_former_directories(layout)
 
 
-class _Volumes(msgspec.Struct, frozen=True):
-    mount_points: dict[bytes, bytes]
-    """The mount points by the resolved path of the data or mirror directory.
-
-    "/" stands for the volume of the node directory.
-    """
-
-
-def _find_own_mount_point(node_directory: Path, directory: Path) -> Path:
-    """Return "/" if the node directory lies below the same mount point, so that the record moves with the files."""
-    mount_point = find_mount_point(directory)
-    return Path("/") if node_directory.resolve().is_relative_to(mount_point) else mount_point
-
-
-def record_mount_points(node_directory: Path, directories: Iterable[Path]) -> None:
-    mount_points = {bytes(item.resolve()): bytes(_find_own_mount_point(node_directory, item)) for item in directories}
-    path, volumes = node_directory / _MOUNT_POINTS_FILE, _Volumes(mount_points)
-    with suppress(OSError):  # A full disk must not keep the site from starting.
-        if read_content(path, _Volumes) != volumes:
-            write_content(path, volumes)
-
-
-def open_volume(node_directory: Path, directory: Path) -> None:
-    """Pin the mount point of `directory`. Raise `UnavailableError` if files could be hidden below a mount point."""
-    path = node_directory / _MOUNT_POINTS_FILE
-    volumes = read_content(path, _Volumes)
-    if recorded := volumes.mount_points.get(bytes(directory.resolve())) if volumes else None:
-        expected = Path(os.fsdecode(recorded))
-        # The listing comes first, because it triggers an automounter.
-        if not any(directory.glob("*")) and not os.path.ismount(expected):
-            raise UnavailableError(
-                f"the volume of {directory} is not mounted at {expected}. Mount it or a new one; to use the directory "
-                f"without a volume, delete {path}"
-            )
-        if expected in (actual := _find_own_mount_point(node_directory, directory)).parents:
-            raise UnavailableError(
-                f"a volume has been mounted at {actual} since the site used {directory}, and hides the earlier files "
-                f"from removals and withdrawals. Unmount it, move those files to the volume and mount it again; then "
-                f"delete {path}"
-            )
-    pin_mount_point(directory)
+def is_directory_of(directory: Path, site: str) -> bool:
+    """Return whether `site` has claimed `directory` as its mirror or its data directory."""
+    return any(os.path.lexists(directory / f"{prefix}{site}") for prefix in _DESCRIPTIONS)

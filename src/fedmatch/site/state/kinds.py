@@ -44,6 +44,10 @@ class StoredKind(NamedTuple):
         attributes = {"data": "data_directory", "mirror": "mirror_directory", "node": "directory"}
         return tuple(getattr(layout, attributes[copy]) / self.name for copy in self.copies)
 
+    def get_lock_path(self, layout: Directories) -> Path:
+        """Return the lock file of the kind's store. Every write of a scrubbed kind holds it."""
+        return layout.directory / f"{self.name}.lock"
+
 
 TOMBSTONES = StoredKind("tombstones", _BOTH, "commands", 1, "never", True)
 """This kind has a subdirectory for each type, whose first copy is directly in the node directory."""

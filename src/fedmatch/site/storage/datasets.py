@@ -24,7 +24,15 @@ from fedmatch.site.storage.columns import create_column_store
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.tombstones import read_tombstones
-from fedmatch.storage.files import copy_file, create_directory, inherit_owner, lock_file, sync_path, write_file
+from fedmatch.storage.files import (
+    copy_file,
+    create_directory,
+    delete_link,
+    inherit_owner,
+    lock_file,
+    sync_path,
+    write_file,
+)
 
 _LOGGER = logging.getLogger(__name__)
 
@@ -163,6 +171,7 @@ def install_copies(layout: SiteLayout, staged_directories: Sequence[Path], name:
             staged_directory.rename(root / name)
         else:  # Its content is equal or damaged. Runs may be reading it, so no file is ever absent.
             for path in list(staged_directory.iterdir()):
+                delete_link(root / name / path.name)
                 path.replace(root / name / path.name)
             sync_path(root / name)
         sync_path(root)

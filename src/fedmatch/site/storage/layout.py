@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from fedmatch.errors import InputError, UnavailableError, is_transient_error
 from fedmatch.site.state import kinds
-from fedmatch.site.state.identity import open_volume, record_mount_points
+from fedmatch.site.state.volumes import check_former_directories, open_volume, record_mount_points
 from fedmatch.storage.files import open_descriptor
 from fedmatch.transport.config import CONFIG_FILE, NodeConfig, load_node_config
 
@@ -79,7 +79,10 @@ class SiteLayout:
 
     def record_mount_points(self) -> None:
         """Call it in each command that can be the first to write to a volume."""
-        record_mount_points(self.directory, (self.data_directory, self.mirror_directory))
+        record_mount_points(self)
+
+    def check_former_directories(self) -> None:
+        check_former_directories(self)
 
     def check_disks_are_readable(self) -> None:
         """Call it before reporting that no copy of a file is intact."""

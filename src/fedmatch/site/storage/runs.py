@@ -2,7 +2,7 @@
 
 import logging
 import os
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -19,7 +19,7 @@ from fedmatch.site.state.blobs import create_content_store, create_store
 from fedmatch.site.state.content import encode_content, read_content, write_content, write_copies
 from fedmatch.site.state.log_segments import LogSegments
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.files import create_directory, delete_path, inherit_owner, sync_path
+from fedmatch.storage.files import create_directory, delete_link, delete_path, inherit_owner, sync_path
 
 _LOGGER = logging.getLogger(__name__)
 
@@ -79,6 +79,7 @@ class RunStorage:
         paths = [path for disk in disks for path in disk.glob(".*.tmp") if not path.is_dir()]
         for path in paths + [path for root in roots for path in root.rglob(".*.tmp")]:
             with _log_disk_error(path):
+                delete_link(path)
                 path.unlink(missing_ok=True)
         for root in roots:
             with _log_disk_error(root):
@@ -236,13 +237,6 @@ class RunStorage:
             (self._replay_directory / run_id).unlink(missing_ok=True)
         return {run_id for run_id in sorted(run_ids) if not self._repair_result(run_id)}
 
-    def delete_temporary_results(self, run_ids: Container[str]) -> None:
-        """Delete what a killed process has left of the results of `run_ids`."""
-        for root in self.result_store.roots:
-            for path in root.glob(".*.tmp"):
-                if path.name.split(".")[1] in run_ids:
-                    delete_path(path)
-
     def delete_run_files(self, run_id: str) -> None:
         """Durably delete every file of the run, and its checkpoints in the log."""
         (self._replay_directory / run_id).unlink(missing_ok=True)
@@ -274,6 +268,7 @@ class RunStorage:
                 delete_path(root / record.run_id)
             for path in list((self.checkpoint_roots[0] / record.run_id).glob("[0-9a-f]*")):
                 if not self.is_checkpoint_needed(record, path.name):
+                    delete_link(path)
                     path.unlink(missing_ok=True)
 
 

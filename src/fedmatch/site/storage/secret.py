@@ -37,6 +37,11 @@ def _get_fingerprint_path(layout: SiteLayout) -> Path:
     return layout.catalog_directory / "secret.sha256"
 
 
+def _write_fingerprint(layout: SiteLayout, fingerprint: bytes) -> None:
+    with lock_file(kinds.CATALOG.get_lock_path(layout), is_shared=True):  # It protects the temporary file.
+        write_file(_get_fingerprint_path(layout), fingerprint)
+
+
 def repair_secret_fingerprint(layout: SiteLayout) -> Path | None:
     """Rewrite and return the fingerprint's file if it is corrupt. That of another secret differs in most digits."""
     path, secret = _get_fingerprint_path(layout), create_secret_store(layout).read_file(_NAME)
@@ -46,7 +51,7 @@ def repair_secret_fingerprint(layout: SiteLayout) -> Path | None:
     is_foreign = re.fullmatch(rb"[0-9a-f]{64}", stored) and sum(map(operator.ne, stored, expected)) > len(expected) / 2
     if stored == expected or is_foreign:
         return None
-    write_file(path, expected)
+    _write_fingerprint(layout, expected)
     return path
 
 
@@ -80,7 +85,7 @@ def load_site_secret(layout: SiteLayout) -> bytes:
         if secret is None:
             raise InputError(f"the site's secret is lost and cannot be replaced; restore one of {paths} from a backup")
         if not fingerprint_path.exists():
-            write_file(fingerprint_path, compute_digest(secret.key).encode())
+            _write_fingerprint(layout, compute_digest(secret.key).encode())
         repair_secret_fingerprint(layout)
         if fingerprint_path.read_bytes() != compute_digest(secret.key).encode():
             raise InputError(

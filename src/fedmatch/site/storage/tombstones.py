@@ -16,6 +16,7 @@ import msgspec
 
 from fedmatch.errors import InputError
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.state import kinds
 from fedmatch.site.state.blobs import MirroredStore
 from fedmatch.site.storage.layout import REMOVED_RUNS, SiteLayout
 from fedmatch.storage.files import create_directory, replace_file, write_file
@@ -77,7 +78,7 @@ def _copy_with_time(source: Path, target: Path) -> None:
 
 def create_tombstone_store(layout: SiteLayout, directory_name: str) -> MirroredStore[bytes]:
     roots = tuple(root / directory_name for root in layout.tombstone_roots)
-    lock_path = layout.directory / "tombstones.lock"
+    lock_path = kinds.TOMBSTONES.get_lock_path(layout)
     return MirroredStore("tombstones", roots, lock_path, _read_copy, restore_copy=_copy_with_time)
 
 

@@ -160,6 +160,29 @@ def test_worker_frees_its_models_when_the_site_frees_the_run():
     asyncio.run(execute_calls())
 
 
+@pytest.mark.parametrize(("worker_count", "failing_count"), [(1, 1), (2, 1), (5, 5)])
+def test_run_leaves_the_workers_whose_calls_fail(monkeypatch, worker_count, failing_count):
+    expected, execute_call, errors = (
+        compute_expected_outputs(),
+        HashingModel.execute_call,
+        [MemoryError] * failing_count,
+    )
+
+    def fail_first_calls(model, call):
+        if call == CALLS[3] and errors:
+            raise errors.pop()
+        return execute_call(model, call)
+
+    async def execute_calls():
+        async with connect_workers(worker_count) as (model, transports):
+            outputs = [await model.compute_output(call) for call in CALLS]
+            assert len(transports.keys() - model._selector.list_usable_workers()) == failing_count
+            return outputs
+
+    monkeypatch.setattr(HashingModel, "execute_call", fail_first_calls)
+    assert asyncio.run(execute_calls()) == expected
+
+
 def test_rejection_reaches_the_site():
     async def execute_call():
         async with connect_workers(1) as (model, _):

@@ -103,6 +103,19 @@ def test_workers_clear_their_memory_while_the_site_is_frozen(cluster):
     assert read_result(cluster, submit_run(cluster)) == cluster.reference
 
 
+def test_probe_names_the_workers_that_hold_a_dataset(cluster, monkeypatch):
+    wait_for_workers(cluster, 2, 2)
+    monkeypatch.setattr(dialer, "_PROBE_SECONDS", 3)
+    layout = load_layout(cluster.nodes[RNA_SITE].directory)
+    assert len(dialer.list_uncleared_workers(layout.directory, {list_registrations(layout)[-1].info.digest})) == 2
+
+
+def test_worker_that_cannot_restart_ends():
+    script = "import sys; from fedmatch.site.daemon.workers.remote import listener; sys.executable = '/absent'\n"
+    script += "try: listener._restart_process()\nfinally: sys.exit(0)"
+    assert subprocess.run([sys.executable, "-c", script], check=False, capture_output=True).returncode == 1
+
+
 def test_check_and_withdrawal_name_a_frozen_worker_and_the_other_restarts(cluster, tmp_path):
     simulate_pair(tmp_path / "data", 3000, 1, "balanced", thread_count=1)
     cluster.prepare_site(RNA_SITE, "rna", tmp_path / "data" / "rna.h5ad", donor_column="donor")
@@ -118,9 +131,10 @@ def test_check_and_withdrawal_name_a_frozen_worker_and_the_other_restarts(cluste
     with cluster.nodes[RNA_SITE].hold_messages("request", "Accept") as list_held_runs:
         run_id = submit_run(cluster, rna_dataset="cells")
         wait_until(list_held_runs)
-        output = run_command("site", "withdraw", "--dataset", "cells", "--donor", donor, "--directory", directory)
+        options = "--dataset", "cells", "--donor", donor, "--directory", directory
+        output = run_command("site", "withdraw", *options, expected_code=3)
         wait_until(lambda: count_restarts(cluster, "second") > restart_count, 30)
-    assert "Worker first is unavailable" in output.stdout
+    assert "worker first may still hold" in output.stderr and "worker second" not in output.stderr
     assert cluster.wait_for_end(run_id).state == "failed"
     cluster.workers["first"].send_signal(signal.SIGCONT)
 

@@ -1,5 +1,5 @@
-"""A worker process on the site's machine. Its arguments are the thread count, the site's directory and its
-dataset roots. Standard input is its channel to the site.
+"""A worker process on the site's machine. Its arguments are the site's name, the thread count, the site's directory
+and its dataset roots. Standard input is its channel to the site.
 """
 
 import os
@@ -19,6 +19,7 @@ from fedmatch.site.daemon.workers.messages import SiteToWorker
 from fedmatch.site.daemon.workers.service import WorkerService
 from fedmatch.site.storage.datasets import open_copies
 from fedmatch.system import configure_allocator, exit_with_parent
+from fedmatch.transport.json_log import configure_logging
 
 
 async def _serve_parent(thread_count: int, site_directory: Path, *dataset_roots: Path) -> None:
@@ -40,6 +41,7 @@ async def _serve_parent(thread_count: int, site_directory: Path, *dataset_roots:
 if __name__ == "__main__":
     exit_with_parent()
     configure_allocator()
+    configure_logging(sys.argv[1], "worker")
     if not select.select([0], [], [], 0)[0]:  # A starting site sends nothing until it has checked the kernels.
         load_compiler()
-    uvloop.run(_serve_parent(int(sys.argv[1]), *map(Path, sys.argv[2:])))
+    uvloop.run(_serve_parent(int(sys.argv[2]), *map(Path, sys.argv[3:])))

@@ -19,6 +19,10 @@ class WorkerLostError(Exception):
     """The worker has ended or is silent. Another one can repeat the call."""
 
 
+class WorkerFailedError(Exception):
+    """A call has raised an error that need not recur in another worker, as when memory is short."""
+
+
 class RunInputs(NamedTuple):
     dataset: PreparedDataset
     spec: Spec

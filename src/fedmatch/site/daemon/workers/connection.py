@@ -13,7 +13,7 @@ from fedmatch.errors import UnavailableError
 from fedmatch.protocol.calls import Call, CallOutput
 from fedmatch.protocol.messages import NODE_VERSION
 from fedmatch.site.daemon.workers import messages
-from fedmatch.site.daemon.workers.base import RunInputs, Session, Worker, WorkerLostError
+from fedmatch.site.daemon.workers.base import RunInputs, Session, Worker, WorkerFailedError, WorkerLostError
 from fedmatch.site.daemon.workers.channel import Channel
 from fedmatch.site.daemon.workers.failures import decode_failure, encode_failure
 
@@ -106,6 +106,8 @@ class ConnectedWorker(Worker):
             raise WorkerLostError
         if isinstance(output, CallOutput):
             return output
+        if output.kind in ("error", "unavailable"):
+            raise WorkerFailedError(f"{self.name} has failed: {output.text}")
         raise decode_failure(output)
 
     def _complete_request(self, request_id: int, output: CallOutput | messages.Failure | None) -> None:

@@ -1,6 +1,6 @@
 """Computes a job in a local worker, so that it holds neither the serving site's memory nor its GIL."""
 
-import sys
+import logging
 from pathlib import Path
 
 import msgspec
@@ -22,6 +22,8 @@ from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.results import read_stored_result
 from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
 from fedmatch.storage.limits import describe_memory_error
+
+_LOGGER = logging.getLogger(__name__)
 
 
 def _run_atlas_job(layout: SiteLayout, registration: Registration, job: SummaryJob | PopulationJob) -> ReleaseContent:
@@ -69,7 +71,7 @@ def _convert_error(job: Job, error: FedmatchError | OSError) -> Rejected:
         return Rejected("failed", str(error))
     if isinstance(error, PolicyError):
         return Rejected("refused", str(error))
-    print(f"cannot read dataset {job.dataset_name} for a release or a filter: {error}", file=sys.stderr)
+    _LOGGER.error("cannot read dataset %s for a release or a filter: %s", job.dataset_name, error)
     if isinstance(error, UnavailableError | OSError):
         return Rejected("unavailable", "the cells, the dataset or the result cannot be read now; see the site's log")
     return Rejected(

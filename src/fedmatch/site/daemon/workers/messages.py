@@ -63,6 +63,8 @@ class Ready(_Message, frozen=True):
 class Heartbeat(_Message, frozen=True):
     damaged_digests: tuple[str, ...]
     """The datasets in which the worker has found a damaged copy since its last heartbeat."""
+    held_digests: tuple[str, ...] = ()
+    """Only in the answer to a command's probe: the datasets that a remote worker has read since its start."""
 
 
 class Failure(_Message, frozen=True):

@@ -145,6 +145,8 @@ class WorkerPool:
                     delay_seconds, logged_cause = _MIN_DELAY_SECONDS, None
                 if logged_cause != (logged_cause := str(error)):
                     _LOGGER.warning("worker %s is unavailable: %s", name, error)
+            except Exception:
+                _LOGGER.exception("cannot supervise worker %s", name)
             await asyncio.sleep(delay_seconds)
             delay_seconds = min(2 * delay_seconds, max_delay_seconds)
 

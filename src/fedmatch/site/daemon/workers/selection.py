@@ -17,6 +17,7 @@ _AVOIDANCE_FACTOR = 10
 at most.
 """
 _MAX_AVOIDANCE_SECONDS = 600.0
+_FAILURE_AVOIDANCE_SECONDS = 60.0
 
 
 class CallKind(NamedTuple):
@@ -34,19 +35,24 @@ class WorkerSelector:
         self._durations: dict[CallKind, float] = {}
         self._avoidance_ends = WeakKeyDictionary[Worker, float]()
 
-    def list_usable_workers(self) -> Sequence[Worker]:
+    def list_usable_workers(self, failed: Collection[Worker] = ()) -> Sequence[Worker]:
         now = time.monotonic()
         workers = [worker for worker in self._list_ready_workers() if self._avoidance_ends.get(worker, now) <= now]
-        return workers or [self._own_threads]
+        return [worker for worker in workers if worker not in failed] or [self._own_threads]
 
     def select_worker(
-        self, kind: CallKind, current: Collection[Worker], attempted: Collection[Worker]
+        self,
+        kind: CallKind,
+        current: Collection[Worker],
+        attempted: Collection[Worker],
+        failed: Collection[Worker] = (),
     ) -> Worker | None:
         """Return the worker for a new attempt, or None while the call should wait for those that it has `attempted`.
 
         A round stays in its `current` worker. A result leaves that for one with fewer results.
+        No worker that has `failed` gets the call again.
         """
-        workers = self.list_usable_workers()
+        workers = self.list_usable_workers(failed)
         if not (attempted or kind.is_result):  # The usual case, without ranking all workers.
             for worker in current:
                 if worker in workers and not self._is_overdue(worker, kind):
@@ -75,6 +81,10 @@ class WorkerSelector:
 
         self._avoidance_ends[worker] = math.inf
         overtaken_call.add_done_callback(schedule_end)
+
+    def avoid_failed_workers(self, workers: Collection[Worker]) -> None:
+        """Call it after another worker has completed the call that they failed."""
+        self._avoidance_ends.update(dict.fromkeys(workers, time.monotonic() + _FAILURE_AVOIDANCE_SECONDS))
 
     def _is_overdue(self, worker: Worker, kind: CallKind) -> bool:
         seconds = max(_MIN_OVERDUE_SECONDS, _OVERDUE_FACTOR * self._durations.get(kind, 0.0))

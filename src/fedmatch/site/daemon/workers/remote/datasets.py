@@ -1,5 +1,6 @@
 """A remote worker's view of a dataset. It reads blocks of rows from the site, and keeps them only in memory."""
 
+import threading
 from collections.abc import Callable, Sequence
 from functools import cache, lru_cache, partial
 from math import prod
@@ -47,11 +48,15 @@ class RemoteDatasets:
     """`request_data` blocks until the site has answered. `cache_bytes` bounds the blocks that are kept."""
 
     def __init__(self, request_data: Callable[[messages.DataRequest], bytes], cache_bytes: int) -> None:
-        self._request_data = request_data
+        self._request_data, self._lock = request_data, threading.Lock()
+        self.digests: frozenset[str] = frozenset()
+        """The datasets that have been requested. Freed memory may still hold their values."""
         self._get_block = lru_cache(max(cache_bytes // _BLOCK_BYTES, 1))(self._request_block)
         self._get_description = cache(self._request_description)
 
     def create_view(self, digest: str) -> CalledDataset:
+        with self._lock:
+            self.digests |= {digest}
         description = self._get_description(digest)
         fields: dict[str, Any] = {}
         for name, data in description.values.items():

@@ -9,7 +9,7 @@ from collections.abc import Callable, Coroutine
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 from fedmatch.errors import UnavailableError
 from fedmatch.method.self_test import check_kernels
@@ -43,17 +43,30 @@ class SiteChannel(Channel):
         self._timer = asyncio.get_running_loop().call_later(messages.SILENCE_TIMEOUT_SECONDS, self.close)
 
 
+def _restart_process() -> NoReturn:
+    """A process that has held cells must end, also if its interpreter is gone."""
+    try:
+        os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+    except OSError as error:
+        _LOGGER.error("cannot restart %s, so the worker ends: %s", sys.executable, error)
+    finally:
+        os._exit(1)
+
+
 class _Listener:
     def __init__(self) -> None:
         self._site_channel: Channel | None = None
         """This reference to the channel also keeps its task alive after the transport has been closed."""
+        self._datasets: RemoteDatasets | None = None
 
     async def handle_connection(self, channel: Channel) -> None:
         """A second process of the site, which may be a copy, is refused while the first is connected."""
         with closing(channel), suppress(OSError):
             match message := await channel.receive_message():
                 case messages.Ping():
-                    channel.send_message(messages.Heartbeat(()))
+                    channel.send_message(
+                        messages.Heartbeat((), tuple(self._datasets.digests if self._datasets else ()))
+                    )
                     await channel.receive_message()
                 case messages.Initialize() if self._site_channel is None:
                     await self._serve_site(channel, message)
@@ -62,13 +75,12 @@ class _Listener:
         self._site_channel = channel
         _LOGGER.info("the site has connected")
         service = WorkerService(channel, get_default_thread_count())
+        self._datasets = RemoteDatasets(service.request_data, read_memory_limit() // 2)
         try:
-            await service.serve_site(
-                message, RemoteDatasets(service.request_data, read_memory_limit() // 2).create_view
-            )
+            await service.serve_site(message, self._datasets.create_view)
         except* Exception as errors:
             _LOGGER.warning("restarting, because the site has disconnected or is silent: %r", errors.exceptions[0])
-        os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+        _restart_process()
 
 
 async def _listen(directory: Path, config: WorkerConfig) -> None:

@@ -1,0 +1,11 @@
+# A former mirror kept withdrawn donors
+
+- **Found by** an independent test of daily use.
+- **Symptom.** A second copy of a deployed directory reset `mirror_directory`. The site built a new mirror, and a withdrawal
+  exited with 0 while the second disk kept the donor.
+- **Cause.** `mount-points` was overwritten with the configured directories.
+- **Fix.** The record keeps a directory while it may hold erasable files, also one that a restore has left. Until then the site
+  does not start, and an erasure exits with 3 and names it.
+- **Tests.** `test_former_directory_is_named_until_it_is_deleted` and the next two in
+  `tests/site/storage/test_former_directories.py`.
+- **Cost.** Whoever moves a mirror has to delete the old one, or `mount-points`.

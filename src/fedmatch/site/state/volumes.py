@@ -1,0 +1,116 @@
+"""Every directory that may hold a site's data, with its mount point.
+
+A volume that is not mounted looks like an empty disk. A mount hides the files below it from erasures, and so does a new
+setting of `mirror_directory` or `data_directory`.
+"""
+
+import os
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from fedmatch.errors import UnavailableError
+from fedmatch.site.state import kinds
+from fedmatch.site.state.content import read_content, write_content
+from fedmatch.storage.mount_points import find_mount_point, pin_mount_point
+
+_MOUNT_POINTS_FILE = "mount-points"
+"""A file in the node directory. It describes this machine, so a backup omits it."""
+
+
+class _Volumes(msgspec.Struct, frozen=True):
+    mount_points: dict[bytes, bytes]
+    """The mount points by the resolved path of each data or mirror directory, also of former ones that hold files.
+
+    "/" stands for the volume of the node directory.
+    """
+
+
+def _read_mount_points(node_directory: Path) -> dict[Path, Path]:
+    volumes = read_content(node_directory / _MOUNT_POINTS_FILE, _Volumes) or _Volumes({})
+    return {Path(os.fsdecode(key)): Path(os.fsdecode(value)) for key, value in volumes.mount_points.items()}
+
+
+def _find_own_mount_point(node_directory: Path, directory: Path) -> Path:
+    """Return "/" if the node directory lies below the same mount point, so that the record moves with the files."""
+    mount_point = find_mount_point(directory)
+    return Path("/") if node_directory.resolve().is_relative_to(mount_point) else mount_point
+
+
+def _is_mounted(directory: Path, mount_point: Path) -> bool:
+    with suppress(OSError), os.scandir(directory):  # This triggers an automounter.
+        pass
+    return os.path.ismount(mount_point)
+
+
+def _may_hold_erasable_files(directory: Path) -> bool:
+    """Return False only if `directory` is known to have no file that a removal or a withdrawal would delete."""
+    for kind in (kind for kind in kinds.KINDS if kind.erasure != "never" and kind.format_version):
+        try:
+            with os.scandir(directory / kind.name) as entries:
+                if any(entries):
+                    return True
+        except (FileNotFoundError, NotADirectoryError):
+            continue
+        except OSError:
+            return True
+    return False
+
+
+def _describe_former_directory(node_directory: Path, directory: Path, mount_point: Path) -> str | None:
+    """Return why the site must not forget `directory`. A copy's record also has those inside its original."""
+    owner = next((parent for parent in directory.parents if os.path.lexists(parent / _MOUNT_POINTS_FILE)), None)
+    if owner not in (None, node_directory.resolve()):
+        return None
+    if not _is_mounted(directory, mount_point):
+        return f"{directory}, whose volume is not mounted at {mount_point}"
+    return f"{directory}, which still holds its files" if _may_hold_erasable_files(directory) else None
+
+
+def record_mount_points(layout: kinds.Directories, former_directories: Iterable[Path] = ()) -> list[str]:
+    """Add the site's directories to the record. Return the description of each other one that has to stay in it."""
+    recorded = _read_mount_points(layout.directory)
+    current = layout.data_directory.resolve(), layout.mirror_directory.resolve()
+    added = {path.resolve() for path in (*current, *former_directories)} - recorded.keys()
+    mount_points = recorded | {path: _find_own_mount_point(layout.directory, path) for path in added}
+    descriptions = []
+    for path in sorted(mount_points.keys() - current):
+        if description := _describe_former_directory(layout.directory, path, mount_points[path]):
+            descriptions.append(description)
+        else:
+            del mount_points[path]
+    if mount_points != recorded:
+        volumes = _Volumes({bytes(key): bytes(value) for key, value in mount_points.items()})
+        with suppress(OSError):  # A full disk must not keep the site from starting.
+            write_content(layout.directory / _MOUNT_POINTS_FILE, volumes)
+    return descriptions
+
+
+def check_former_directories(layout: kinds.Directories, former_directories: Iterable[Path] = ()) -> None:
+    """Call `record_mount_points`, and raise `UnavailableError` if a directory that erasures miss may hold data."""
+    if descriptions := record_mount_points(layout, former_directories):
+        raise UnavailableError(
+            f"the site has also used {'; and '.join(descriptions)}. No removal or withdrawal reaches a directory that "
+            "node.toml does not name: set mirror_directory or data_directory back, or move or delete the files. If the "
+            f"disk is gone or the files are another copy's, delete {layout.directory / _MOUNT_POINTS_FILE}"
+        )
+
+
+def open_volume(node_directory: Path, directory: Path) -> None:
+    """Pin the mount point of `directory`. Raise `UnavailableError` if files could be hidden below a mount point."""
+    path = node_directory / _MOUNT_POINTS_FILE
+    if expected := _read_mount_points(node_directory).get(directory.resolve()):
+        if not _is_mounted(directory, expected):
+            raise UnavailableError(
+                f"the volume of {directory} is not mounted at {expected}. Mount it or a new one; to use the directory "
+                f"without that volume, as on a new machine, erase the volume and delete {path}"
+            )
+        if expected in (actual := _find_own_mount_point(node_directory, directory)).parents:
+            raise UnavailableError(
+                f"a volume has been mounted at {actual} since the site used {directory}, and hides the earlier files "
+                f"from removals and withdrawals. Unmount it, move those files to the volume and mount it again; then "
+                f"delete {path}"
+            )
+    pin_mount_point(directory)

@@ -1,0 +1,90 @@
+"""Directories and link targets that hold a site's data although its configuration does not name them."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from fedmatch.deploy.backup import restore_backup, write_backup
+from fedmatch.errors import UnavailableError
+from fedmatch.site.governance.verification import repair_site_files
+from fedmatch.site.state.identity import claim_mirror
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.runs import RunStorage
+from fedmatch.transport.config import write_node_config
+from tests.site.donors.runs import store_run
+from tests.site.governance.cohorts import REMAINING_COUNTS
+
+
+def configure_site(site, **settings):
+    write_node_config(site.layout.directory, replace(site.layout.config, **settings))
+    site.layout = load_layout(site.layout.directory)
+
+
+def move_and_link(path, directory):
+    directory.mkdir()
+    path.symlink_to(target := shutil.move(path, directory))
+    return directory / target
+
+
+@pytest.fixture
+def external_mirror(site, cohort, tmp_path):
+    configure_site(site, mirror_directory=str(path := tmp_path / "second-disk"))
+    claim_mirror(site.layout, "north")
+    site.prepare_cells("blood", cohort)
+    return path
+
+
+@pytest.mark.parametrize("setting", ["mirror_directory", "data_directory"])
+def test_former_directory_is_named_until_it_is_deleted(site, external_mirror, setting):
+    former = getattr(site.layout, setting)
+    configure_site(site, **{setting: "other"})
+    for command in (lambda: claim_mirror(site.layout, "north"), lambda: site.withdraw_donor("blood", "P1")):
+        with pytest.raises(UnavailableError, match=f"{former}, which still holds"):
+            command()
+    assert site.count_cells("blood", 0) == site.count_cells("blood") == REMAINING_COUNTS
+    shutil.rmtree(former)
+    site.withdraw_donor("blood", "P1")
+    claim_mirror(site.layout, "north")
+
+
+def test_copy_of_a_site_does_not_answer_for_the_directories_of_its_original(site, cohort, tmp_path):
+    site.prepare_cells("blood", cohort)
+    claim_mirror(load_layout(shutil.copytree(site.layout.directory, tmp_path / "copy")), "north")
+
+
+def test_restored_site_names_the_mirror_that_it_has_left(site, external_mirror, tmp_path):
+    write_backup(site.layout.directory, tmp_path / "site.zip")
+    shutil.rmtree(site.layout.directory)
+    restore_backup(tmp_path / "site.zip", tmp_path / "restored", mirror_directory=tmp_path / "third-disk")
+    with pytest.raises(UnavailableError, match=f"{external_mirror}, which still holds"):
+        claim_mirror(load_layout(tmp_path / "restored"), "north")
+
+
+def test_withdrawal_deletes_the_targets_of_a_linked_result(site, cohort, tmp_path):
+    run_id = store_run(site.layout, "blood", site.prepare_cells("blood", cohort).info.digest)
+    paths = RunStorage(site.layout).result_store.get_paths(run_id)
+    targets = [move_and_link(path, tmp_path / f"archive-{index}") for index, path in enumerate(paths)]
+    site.withdraw_donor("blood", "P1")
+    assert [path.exists() for path in (*paths, *targets)] == [True, True, False, False]
+
+
+@pytest.mark.parametrize("pattern", ["results/*", "cells/*/*.values", "datasets/*/cell_components.npy"])
+def test_repair_deletes_the_target_of_a_damaged_link(site, cohort, tmp_path, pattern):
+    store_run(site.layout, "blood", site.prepare_cells("blood", cohort).info.digest)
+    target = move_and_link(min(site.layout.data_directory.glob(pattern)), tmp_path / "archive")
+    target.write_bytes(target.read_bytes()[:-1])
+    assert [damage.is_lost for damage in repair_site_files(site.layout)] == [False]
+    assert not target.exists()
+
+
+@pytest.mark.parametrize("pattern", ["results", "results/*", "cells/blood"])
+def test_withdrawal_names_a_link_whose_target_is_away(site, cohort, tmp_path, pattern):
+    store_run(site.layout, "blood", site.prepare_cells("blood", cohort).info.digest)
+    move_and_link(link := min(site.layout.mirror_directory.glob(pattern)), tmp_path / "archive")
+    (tmp_path / "archive").rename(tmp_path / "unmounted")
+    with pytest.raises(UnavailableError, match=f"not mounted.*{link}"):
+        site.withdraw_donor("blood", "P1")
+    (tmp_path / "unmounted").rename(tmp_path / "archive")
+    site.withdraw_donor("blood", "P1")
+    assert site.count_cells("blood") == REMAINING_COUNTS
