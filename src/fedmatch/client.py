@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from datetime import datetime
 from functools import cached_property
+from itertools import chain
 from numbers import Integral
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
@@ -43,10 +44,11 @@ from fedmatch.protocol.spec import (
     Side,
     Spec,
 )
+from fedmatch.protocol.text import check_utf8
 from fedmatch.replication.client import IncompleteListError, QuorumClient
 from fedmatch.replication.list_gaps import ListedRuns
 from fedmatch.replication.replies import merge_statuses
-from fedmatch.replication.search import RunQuery, collect_datasets, search_runs
+from fedmatch.replication.search import RunQuery, clamp_time, collect_datasets, search_runs
 from fedmatch.transport.servers import encode_request
 
 if TYPE_CHECKING:
@@ -82,11 +84,11 @@ class Client:
 
     Every call tries a run's servers in turn. It raises `InputError` if the request is invalid, `NotFoundError` for an
     unknown run or site, `PolicyError` for one that a site's policy hides, and `UnavailableError` if no server can
-    answer.
+    answer. A forked process can use the client of its parent.
     """
 
     def __init__(self, directory: str | os.PathLike[str]) -> None:
-        self._directory = Path(directory)
+        self._directory = Path(directory).absolute()
         self._servers = QuorumClient(self._directory)
         self._confirmed_requests: dict[str, list[api.SubmitRun | api.CommandRun]] = {}
         """For each unfinished run that this client submitted: a copy in case all confirming nodes lose their disks."""
@@ -340,6 +342,7 @@ class Client:
         names: tuple[str, ...],
         on_progress: Callable[[float], None] | None,
     ) -> api.ReleaseStatus:
+        check_utf8(*names)
         run = self.get_status(run_id)
         if run.state != "succeeded":
             raise (InputError if run.is_terminal else UnavailableError)(f"run {run_id} is {run.state}, not succeeded")
@@ -381,7 +384,7 @@ class Client:
         While the servers have not heard from some sites, the list can lack the runs with them. It then warns, and
         names them in its `unknown_sites`.
         """
-        query = RunQuery(name, researcher, site, state, since, until)
+        query = RunQuery(name, researcher, site, state, clamp_time(since), clamp_time(until))
         if query == RunQuery():
             statuses = self._servers.list_runs(count, bool(include_unfinished))
         else:
@@ -634,7 +637,9 @@ def create_filter(side: Side, types: Where | None, region: Where | None) -> Cell
             pass
         case _:
             raise InputError(f"{name} must be 'COLUMN=V1,V2' or (column, values), got {where!r}")
-    fields = {"column": column, "values": sorted(set(map(str, values))), "is_region": region is not None}
+    texts = sorted(set(map(str, values)))
+    fields = {"column": column, "values": texts, "is_region": region is not None}
+    check_utf8(column, *texts)
     try:
         return msgspec.convert(fields, CellFilter)
     except msgspec.ValidationError as error:
@@ -647,11 +652,14 @@ def create_filter(side: Side, types: Where | None, region: Where | None) -> Cell
 def _list_links(links: str | os.PathLike[str] | Iterable[tuple[str, str]]) -> tuple[tuple[str, str], ...]:
     from fedmatch.links.resolve import read_links
 
-    return tuple(read_links(Path(links)) if isinstance(links, str | os.PathLike) else links)
+    pairs = tuple(read_links(Path(links)) if isinstance(links, str | os.PathLike) else links)
+    check_utf8(*chain.from_iterable(pairs))
+    return pairs
 
 
 def _list_names(names: Iterable[str]) -> list[str]:
-    return [names] if isinstance(names, str) else list(dict.fromkeys(map(str, names)))
+    check_utf8(*(texts := [names] if isinstance(names, str) else list(dict.fromkeys(map(str, names)))))
+    return texts
 
 
 def _validate_fields(value: RunRequest) -> RunRequest:

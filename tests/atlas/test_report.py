@@ -19,6 +19,7 @@ def create_map(labels):
         [str(index) for index in range(3 * len(labels))],
         ["dataset", "label", "share"],
     ).astype({"dataset": "category", "label": "category"})
+    observations["site_label"] = observations["label"]
     positions = np.tile(np.eye(3, 32), (len(labels), 1))
     return anndata.AnnData(obs=observations, obsm={"X_atlas": positions}, uns={"atlas_map": {"skipped": "[]"}})
 
@@ -51,3 +52,20 @@ def test_report_needs_no_labels_and_shows_what_is_withheld():
         assert report.withheld.to_numpy().tolist() == [[share, ("epithelial",)], [1, ()]]
         page = report.render_html()
         assert page.count("<circle") == 24 and 'id="agreement"' not in page and "<td>epithelial</td>" in page
+
+
+def test_composition_accounts_for_dropped_labels_and_names_local_lineages():
+    data = create_map({"a/x": ["T", "doublet", None], "b/x": ["T", "B", "NK"]})
+    data.obs["label"] = data.obs["label"].cat.remove_categories("doublet")
+    report = create_atlas_report(STATUS, data, {"a/x": SiteLineages(("T",), True, True, {}, {}, local=("myeloid",))})
+    assert (report.withheld["unlabelled_share"].tolist(), report.dropped_shares.tolist()) == ([0.2, 0], [0.3, 0])
+    section = report.render_html().partition('id="composition"')[2].partition("</section>")[0]
+    assert 'Dropped by the label map</em></th><td class="number">30.0%' in section
+    assert 'Without a label</em></th><td class="number">20.0%' in section
+    assert "not the shares of a site's cells" in section and "a/x shares no cell of myeloid" in section
+
+
+def test_caption_of_the_agreement_states_its_weights():
+    report = create_atlas_report(STATUS, create_map({"a/x": ["T", "B", "NK"], "b/x": ["T", "B", "B"]}), {})
+    assert report.agreement.loc["a/x", "b/x"] == 0.8  # Not 2 of 3 populations.
+    assert "populations count by their size" in report.render_html()

@@ -18,6 +18,7 @@ from fedmatch.deploy.local import LocalCluster
 from fedmatch.errors import UnavailableError
 from fedmatch.links.resolve import resolve_links
 from fedmatch.protocol.api import Overview, ShardInfo, SiteInfo
+from fedmatch.protocol.atlas_api import AtlasRunStatus, AtlasStatus
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.replication.client import IncompleteListError
 from fedmatch.replication.list_gaps import ListedRuns
@@ -32,6 +33,7 @@ RUN_ID = create_status("running").run_id
 class FakeClient:
     def __init__(self):
         self.runs, self.overviews, self.error, self.cancelled_ids = [], [], None, []
+        self.atlases = []
         self.is_responsive = threading.Event()
         self.is_responsive.set()
 
@@ -44,6 +46,9 @@ class FakeClient:
     def list_runs(self, count, include_unfinished):
         older_runs = [run for run in self.runs[count:] if include_unfinished and not run.is_terminal]
         return self._create_reply(ListedRuns(self.runs[:count] + older_runs))
+
+    def list_atlases(self):
+        return self._create_reply(self.atlases)
 
     def get_overviews(self):
         return self._create_reply(self.overviews)
@@ -385,3 +390,19 @@ def test_links_file_that_was_edited_has_to_be_chosen_again(page, url, client, tm
     page.get_by_role("button", name="Submit").click()
     expect(page.locator("#message")).to_contain_text("links.csv has changed or moved. Choose the file again.")
     assert len(plans) == 1
+
+
+def test_run_whose_labels_an_atlas_waits_for_is_paused(page, url, client):
+    client.runs = [create_status("succeeded", 0), create_status("running", 1)]
+    states = [("paused", 9, f"policy {MARKUP}"), ("running", 2), ("paused", 9, "an unlisted run")]
+    runs = tuple(AtlasRunStatus(f"{index:024x}", "a/x x b/x", *fields) for index, fields in enumerate(states))
+    client.atlases = [AtlasStatus("immune", 1, "paused", "researcher", 0.0, (), (), (), runs)]
+    page.goto(url)
+    row = page.locator(f"#runs tr[data-id='{RUN_ID}']")
+    expect(row.locator(".badge")).to_have_text("paused")
+    expect(row).to_contain_text(f"atlas immune waits for its labels: policy {MARKUP}")
+    expect(page.locator("#paused-count")).to_have_text("2")
+    messages = []
+    page.once("dialog", lambda dialog: (messages.append(dialog.message), dialog.dismiss()))
+    page.get_by_role("button", name="Cancel").click()
+    assert "Atlas immune needs it, and will fail" in messages[0]

@@ -11,6 +11,7 @@ from fedmatch.numerics.embedding import DIMENSION_COUNT
 from fedmatch.releases.imputation import create_landmarks, impute_genes, sum_landmarks
 from fedmatch.results import lookup
 from fedmatch.results.annotate import copy_fields
+from fedmatch.storage.hdf5 import write_hdf5_file
 
 
 def create_result(cell_names):
@@ -212,3 +213,15 @@ def test_own_atlas_label_is_refused_before_any_field_is_added(tmp_path):
 def test_argument_of_a_wrong_type_is_named(result_path, argument):
     with pytest.raises(InputError, match=f"{next(iter(argument))} must be"):
         fedmatch.annotate(anndata.AnnData(obs=pd.DataFrame(index=["b"])), **({"result_path": result_path} | argument))
+
+
+def test_object_with_thousands_of_imputed_genes_can_be_saved(tmp_path):
+    result, genes = create_result(["a", "b"]), [f"G{number}" for number in range(5000)]
+    result.obsm["match_imputed"] = pd.DataFrame(np.arange(10_000.0).reshape(2, -1), result.obs_names, genes)
+    write_hdf5_file(tmp_path / "result.h5ad", lambda file: anndata.io.write_elem(file, "/", result), libver="latest")
+    with pytest.warns(UserWarning, match="imputed_names"):
+        fedmatch.annotate(data := anndata.AnnData(obs=pd.DataFrame(index=["b"])), tmp_path / "result.h5ad")
+    data.write_h5ad(tmp_path / "data.h5ad")
+    saved = anndata.read_h5ad(tmp_path / "data.h5ad")
+    assert list(saved.uns["match"]["imputed_names"]) == genes
+    assert saved.obsm["match_imputed"].tolist() == [list(range(5000, 10_000))]

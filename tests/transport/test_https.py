@@ -1,4 +1,6 @@
 import asyncio
+import multiprocessing
+import os
 
 import pytest
 
@@ -68,3 +70,23 @@ async def test_server_stops_waiting_for_a_body(consortium, monkeypatch):
         writer.write(b"POST /post HTTP/1.1\r\nHost: server\r\nContent-Length: 2\r\n\r\n1")
         assert b"503" in await reader.readline()
         writer.close()
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+@run_async
+async def test_forked_process_opens_its_own_connection(consortium):
+    def post_in_child():
+        process = multiprocessing.get_context("fork").Process(
+            target=lambda: os._exit(endpoint.post_request("/post", b"", timeout_seconds=30)[0])
+        )
+        process.start()
+        process.join()
+        return process.exitcode
+
+    async with consortium.listen(), start_tunnel(consortium.port) as tunnel:
+        endpoint = ServerEndpoint(create_client_context(consortium.researcher), consortium.address, tunnel.url)
+        await post_request(endpoint)
+        assert await asyncio.to_thread(post_in_child) == 200
+        assert len(tunnel.requests) == 2
+        assert await post_request(endpoint) == (200, b"researcher-1")
+        assert len(tunnel.requests) == 2

@@ -10,6 +10,7 @@ from fedmatch.delimited import is_comment_name, read_records
 from fedmatch.errors import InputError
 from fedmatch.protocol.atlas import LabelRule
 from fedmatch.protocol.spec import SIDES
+from fedmatch.protocol.text import check_utf8
 
 LabelMap = str | os.PathLike[str] | Mapping[str | tuple[str, str], str | None]
 """A CSV file, or the atlas's label for each label or (site, label). None is the target of a label without a vote."""
@@ -55,6 +56,7 @@ def create_label_rules(label_map: LabelMap) -> tuple[LabelRule, ...]:
         raise InputError(f"label_map must be a path or a mapping, got {type(label_map).__name__}")
     targets: dict[tuple[str, str], str] = {}
     for rule in rules:
+        check_utf8(rule.site, rule.label, rule.atlas_label)
         if "\0" in rule.atlas_label:  # HDF5 cannot store it.
             raise InputError(f"the label map's target {rule.atlas_label!r} contains a NUL character; remove it")
         if (target := targets.setdefault((rule.site, rule.label), rule.atlas_label)) != rule.atlas_label:
@@ -73,6 +75,7 @@ def convert_label_options(
         raise InputError(f"labels_from must be 'protein', 'rna' or 'both', got {labels_from!r}")
     if site_label_columns is not None and not isinstance(site_label_columns, Mapping):
         raise InputError(f"site_label_columns must map sites to columns, got {type(site_label_columns).__name__}")
+    check_utf8(label_column, *(site_label_columns or {}), *(site_label_columns or {}).values())
     fields = {
         "label_column": label_column,
         "site_label_columns": {site: column or "" for site, column in (site_label_columns or {}).items()},

@@ -120,11 +120,13 @@ def show_audit_log(
     as_json: Annotated[bool, typer.Option("--json", help="Print every message as a line of JSON.")] = False,
 ) -> None:
     """Show what left this site, to whom and for which run, what was refused or erased, and the policy's edits."""
+    from fedmatch.replication.search import clamp_time
     from fedmatch.site.governance.audit import expand_audited_run_id, select_audit_entries
     from fedmatch.site.storage.layout import load_layout
 
     layout = load_layout(directory)
     run_id = None if run_id is None else expand_audited_run_id(layout, run_id)
+    since = clamp_time(since)
     entries = select_audit_entries(layout, run_id, partner, since and since.astimezone())
     if as_json:
         for entry in entries:

@@ -14,7 +14,7 @@ from fedmatch.cli.run_options import SingleValueCommand
 from fedmatch.cli.signals import install_signal_handlers
 from fedmatch.errors import FedmatchError
 from fedmatch.protocol.spec import ALGORITHM_VERSION
-from fedmatch.protocol.text import escape_text
+from fedmatch.protocol.text import check_utf8, escape_text
 from fedmatch.system import configure_allocator
 
 _GC_ALLOCATION_COUNT = 20_000
@@ -81,7 +81,11 @@ def main() -> None:
     gc.set_threshold(_GC_ALLOCATION_COUNT)
     atexit.register(gc.freeze)  # The interpreter's shutdown would traverse the objects of all modules several times.
     try:
-        app(prog_name="fedmatch")
+        try:
+            app(prog_name="fedmatch")
+        except UnicodeEncodeError as error:  # A path may have any bytes, so arguments cannot be checked beforehand.
+            check_utf8(error.object)
+            raise
     except MemoryError as error:
         from fedmatch.storage.limits import describe_memory_error
 

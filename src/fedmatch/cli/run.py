@@ -43,6 +43,7 @@ from fedmatch.protocol.api import MAX_LIST_COUNT, ReleaseStatus, RunState, RunSt
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Side
 from fedmatch.protocol.text import escape_text
 from fedmatch.replication.client import IncompleteListError
+from fedmatch.replication.search import clamp_time
 
 app = typer.Typer(help="Submit and follow runs.", no_args_is_help=True)
 app.command("report", epilog=report.EPILOG)(report.write_report)
@@ -246,7 +247,7 @@ def list_runs(
     as_json: JsonFlag = False,
 ) -> None:
     """List the runs that the sites' policies let you see, newest first."""
-    until = until and until + timedelta(days=1)
+    until = (until := clamp_time(until)) and until + timedelta(days=1)
     try:
         with print_warnings():
             statuses = Client(cluster).list_runs(

@@ -1,6 +1,10 @@
 """The manifest of a backup, and the checks that an archive is complete and intact."""
 
+import lzma
 import zipfile
+import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
 from datetime import datetime
 from pathlib import Path
 
@@ -47,13 +51,29 @@ def get_checksums(archive: zipfile.ZipFile) -> dict[str, int]:
     return {info.filename: info.CRC for info in archive.infolist() if info.filename != MANIFEST_NAME}
 
 
-def open_archive(path: Path, advice: str = "") -> zipfile.ZipFile:
+@contextmanager
+def _report_damage(prefix: str, advice: str = "") -> Iterator[None]:
+    """A changed bit can select another version, compression or encryption, each with an error of its own."""
     try:
-        archive = zipfile.ZipFile(path)
-    except (OSError, zipfile.BadZipFile) as error:
+        yield
+    except (
+        OSError,
+        EOFError,
+        RuntimeError,
+        ValueError,
+        zipfile.BadZipFile,
+        zlib.error,
+        lzma.LZMAError,
+        msgspec.DecodeError,
+    ) as error:
         if is_transient_error(error):
             raise
-        raise InputError(f"{path} is not a complete backup: {error}{advice}") from error
+        raise InputError(f"{prefix}: {error}{advice}") from error
+
+
+def open_archive(path: Path, advice: str = "") -> zipfile.ZipFile:
+    with _report_damage(f"{path} is not a complete backup", advice):
+        archive = zipfile.ZipFile(path)
     if MANIFEST_NAME not in archive.namelist():
         archive.close()
         raise InputError(f"{path} is not an output of `fedmatch backup`{advice}")
@@ -61,13 +81,11 @@ def open_archive(path: Path, advice: str = "") -> zipfile.ZipFile:
 
 
 def read_manifest(archive: zipfile.ZipFile) -> Manifest:
-    try:
+    with _report_damage(f"the backup {archive.filename} is damaged"):
         content = archive.read(MANIFEST_NAME)
         if (version := msgspec.json.decode(content, type=_Header).format_version) > FORMAT_VERSION:
             raise InputError(f"{archive.filename} has format version {version}; this release reads {FORMAT_VERSION}")
         manifest = msgspec.json.decode(content, type=Manifest)
-    except (zipfile.BadZipFile, msgspec.DecodeError) as error:
-        raise InputError(f"the backup {archive.filename} is damaged: {error}") from error
     if version == 1:
         credentials = {f"node/{name}": 0 for name in (KEY_FILE, CERTIFICATE_FILE, CA_FILE, CRL_FILE)}
         return msgspec.structs.replace(manifest, checksums=credentials | get_checksums(archive))
@@ -81,9 +99,7 @@ def verify_members(archive: zipfile.ZipFile, manifest: Manifest) -> None:
         raise InputError(f"{prefix}: it is incomplete and lacks {format_names(missing_members)}")
     if changed_members := sorted(name for name, _ in checksums.items() - manifest.checksums.items()):
         raise InputError(f"{prefix}: these members were added or changed: {format_names(changed_members)}")
-    try:
+    with _report_damage(prefix):
         member = archive.testzip()
-    except (EOFError, NotImplementedError, RuntimeError, ValueError) as error:
-        raise InputError(f"{prefix}: {error}") from error
     if member is not None:
         raise InputError(f"{prefix}: {member} fails its checksum")

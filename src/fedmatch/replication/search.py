@@ -15,6 +15,13 @@ from fedmatch.replication.list_gaps import ListedRuns
 _GROWTH_FACTOR = 10
 
 
+def clamp_time(time: datetime | None) -> datetime | None:
+    """Return `time` within the years in which date arithmetic and the conversion of a local time cannot overflow."""
+    if not isinstance(time, datetime | None):
+        raise InputError(f"since and until must be of type datetime, got {type(time).__name__}")
+    return time and min(max(time, datetime(1900, 1, 1, tzinfo=time.tzinfo)), datetime(9000, 1, 1, tzinfo=time.tzinfo))
+
+
 class RunQuery(NamedTuple):
     """The options of `Client.list_runs`. None selects every run."""
 

@@ -93,7 +93,9 @@ class AtlasReport:
     outliers: pd.DataFrame
     """A row for each `dataset` that appears to swap `label` and `other_label`, compared with all others."""
     withheld: pd.DataFrame
-    """By dataset: the `unlabelled_share`, and the `local_lineages` of which the donor floor shares no cell."""
+    """By dataset: the `unlabelled_share` that it sent, and the `local_lineages` of which its floor shares no cell."""
+    dropped_shares: pd.Series
+    """By dataset, the share whose label the label map drops."""
 
     def render_html(self) -> str:
         """Return one page that needs no script and no network."""
@@ -111,6 +113,10 @@ class AtlasReport:
             status=self.status,
             warning=description.get("warning"),
             skipped=json.loads(description["skipped"]),
+            remainders={
+                "Without a label": self.withheld["unlabelled_share"],
+                "Dropped by the label map": self.dropped_shares,
+            },
             plot_size=_PLOT_SIZE,
             plots=plots,
             label_tables=_create_label_tables(self.label_table, self.agreement),
@@ -126,8 +132,11 @@ def create_atlas_report(
 ) -> AtlasReport:
     """`data` is the result of `Client.load_atlas_map`, and `lineages` are by dataset."""
     rows = data.obs.astype({"dataset": str, "label": object})
-    unlabelled = rows["share"].where(rows["label"].isna(), 0).groupby(rows["dataset"]).sum()
+    unlabelled, dropped = (
+        rows["share"].where(is_selected, 0).groupby(rows["dataset"]).sum()
+        for is_selected in (rows["site_label"].isna(), rows["site_label"].notna() & rows["label"].isna())
+    )
     composition = rows.groupby(["label", "dataset"])["share"].sum().unstack().reindex(columns=unlabelled.index)
     local_lineages = [lineages[name].local if name in lineages else () for name in unlabelled.index]
     withheld = pd.DataFrame({"unlabelled_share": unlabelled, "local_lineages": local_lineages})
-    return AtlasReport(status, data, composition, *compare_labels(data), withheld)
+    return AtlasReport(status, data, composition, *compare_labels(data), withheld, dropped)

@@ -26,12 +26,14 @@ from fedmatch.links.resolve import read_links
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.api import RunStatus
 from fedmatch.report import page
-from fedmatch.report.monitor import RUN_COUNT, Monitor, fetch_runs, merge_overviews
+from fedmatch.report.monitor import RUN_COUNT, Monitor, fetch_atlas_runs, fetch_runs, merge_overviews
 from fedmatch.report.summary import fetch_summary
 from fedmatch.transport.membership import read_server_names
 
 _HOST = "127.0.0.1"
 _REFRESH_SECONDS, _MAX_REFRESH_SECONDS = 0.5, 6.0
+_ATLAS_REFRESH_SECONDS = 3.0
+"""The status of an atlas lists all its runs, which can be thousands."""
 _REPETITION_SECONDS, _UNCONFIRMED_SECONDS = 3.0, 600.0
 _ASSET_TYPES = {"base.css": "text/css", "dashboard.css": "text/css", "dashboard.js": "text/javascript"}
 _ERROR_STATUSES = {NotFoundError: 404, UnavailableError: 503}
@@ -68,6 +70,7 @@ class _Dashboard:
         self._client, self._researcher = Client(directory), read_identity(directory).name
         self._list_server_names = list_server_names = partial(read_server_names, directory)
         self._runs = Monitor(lambda: fetch_runs(self._client), _REFRESH_SECONDS)
+        self._atlas_runs = Monitor(lambda: fetch_atlas_runs(self._client), _ATLAS_REFRESH_SECONDS)
         # Each server's overview holds every site's catalog, so the interval grows with the number of servers.
         interval_seconds = min(_REFRESH_SECONDS * len(list_server_names()), _MAX_REFRESH_SECONDS)
         self._nodes = Monitor(
@@ -111,8 +114,12 @@ class _Dashboard:
         return web.Response(text=page.render_dashboard(self._researcher, RUN_COUNT), content_type="text/html")
 
     async def _get_state(self, request: web.Request) -> web.Response:
-        runs, nodes = self._runs.get_snapshot(), self._nodes.get_snapshot()
-        return _create_json_response({"runs": runs, "nodes": nodes, "server_names": self._list_server_names()})
+        snapshots = {
+            "runs": self._runs.get_snapshot(),
+            "nodes": self._nodes.get_snapshot(),
+            "atlas_runs": self._atlas_runs.get_snapshot(),
+        }
+        return _create_json_response({**snapshots, "server_names": self._list_server_names()})
 
     async def _submit_run(self, request: web.Request) -> web.Response:
         try:

@@ -61,6 +61,12 @@ class Runs(msgspec.Struct, frozen=True):
     """Why `statuses` may be incomplete."""
 
 
+class AtlasMembership(msgspec.Struct, frozen=True):
+    atlas: str
+    pause_reason: str | None
+    """Why the atlas waits for the run. A succeeded run can still wait for a release of labels."""
+
+
 class Snapshot(msgspec.Struct, Generic[_Value], frozen=True):
     value: _Value | None
     """The result of the last query that succeeded."""
@@ -106,6 +112,16 @@ def fetch_runs(client: Client) -> Runs:
             raise  # The page keeps the last known list.
         statuses, warning = error.statuses, str(error)
     return Runs([msgspec.structs.asdict(status) | {"seed": str(status.seed)} for status in statuses], warning)
+
+
+def fetch_atlas_runs(client: Client) -> dict[str, list[AtlasMembership]]:
+    """Return by run id the researcher's unfinished atlases that need the run."""
+    memberships: dict[str, list[AtlasMembership]] = {}
+    for atlas in client.list_atlases():
+        for run in () if atlas.is_terminal else atlas.runs:
+            pause_reason = run.reason if run.state == "paused" else None
+            memberships.setdefault(run.run_id, []).append(AtlasMembership(atlas.name, pause_reason))
+    return memberships
 
 
 def merge_overviews(server_names: Sequence[str], overviews: Sequence[Overview]) -> Nodes:

@@ -1,5 +1,6 @@
 """Copies a result into the user's own AnnData."""
 
+import warnings
 from collections.abc import Iterable, Mapping
 from typing import Any, Protocol
 
@@ -12,6 +13,8 @@ from fedmatch.results.lookup import ResultSource, has_all_cells
 RUN_SUFFIXES = "pair", "status", "score", "metacell"
 """The columns that the result of every run has."""
 _OPTIONAL_SUFFIXES = "label", "label_score", "population", "lineage", "local", "reason"
+_MAX_FRAME_WIDTH = 4000
+"""anndata lists the columns in an HDF5 attribute of at most 64 KiB, and has truncated its file when that fails."""
 _IDENTIFYING_KEYS = "run_id", "researcher"
 """The `uns` entry of a run has the first, and that of an atlas the second."""
 
@@ -127,12 +130,21 @@ def copy_fields(
     data.obs = data.obs.drop(columns=earlier_columns, errors="ignore").assign(**columns)
     for name in (*earlier_columns, *columns):  # scanpy and squidpy cache a colour for each category.
         data.uns.pop(f"{name}_colors", None)
+    entry = dict(result.uns[prefix]) | ({"columns": list(columns)} if key != "atlas" else {})
     for name, matrix in matrices.items():
         data.obsm.pop(name, None)
-        if isinstance(matrix, pd.DataFrame):
+        if isinstance(matrix, pd.DataFrame) and matrix.shape[1] > _MAX_FRAME_WIDTH:
+            entry["imputed_names"], matrix = list(matrix.columns), matrix.to_numpy()
+        elif isinstance(matrix, pd.DataFrame):
             matrix.index = data.obs_names
         if matrix is not None:
             data.obsm[name] = matrix
     if "spatial" in result.obsm and "spatial" not in data.obsm:
         data.obsm["spatial"] = result.obsm["spatial"]
-    data.uns[key] = {**result.uns[prefix], "columns": list(columns)} if key != "atlas" else dict(result.uns[prefix])
+    data.uns[key] = entry
+    if "imputed_names" in entry:
+        warnings.warn(
+            f"`write_h5ad` cannot save a data frame of over {_MAX_FRAME_WIDTH:,} columns, so obsm['{key}_imputed'] is "
+            f"an array, and uns[{key!r}]['imputed_names'] names its columns",
+            stacklevel=3,
+        )

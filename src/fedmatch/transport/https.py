@@ -1,8 +1,10 @@
 """Blocking HTTPS requests to a server. Avoids aiohttp, whose import would dominate a short command."""
 
+import os
 import ssl
 import time
 from contextlib import closing, suppress
+from functools import partial
 from typing import Any, cast
 
 import urllib3
@@ -66,7 +68,8 @@ class ServerEndpoint:
         """`find_rejection` adds the revocations that `context` lacks, and applies to open connections too."""
         self.server, self._expected_peer = server, Identity(server.name, "server")
         tunnel, url = select_proxy(server.url, proxy), urllib3.util.parse_url(server.url)
-        self._pool = urllib3.HTTPSConnectionPool(
+        self._create_pool = partial(
+            urllib3.HTTPSConnectionPool,
             url.host or "",
             url.port or 443,
             maxsize=_MAX_IDLE_CONNECTION_COUNT,
@@ -78,7 +81,17 @@ class ServerEndpoint:
             _proxy=urllib3.util.parse_url(f"http://{tunnel.address}") if tunnel else None,
             _proxy_headers=tunnel.headers if tunnel else None,
         )
-        self._pool.ConnectionCls = _VerifiedConnection
+        self._pools: dict[int, urllib3.HTTPSConnectionPool] = {}
+        """By process id. After a fork, two processes on one connection would read each other's replies."""
+
+    @property
+    def _pool(self) -> urllib3.HTTPSConnectionPool:
+        """An inherited pool is not closed, because a thread of the parent may have held its lock at the fork."""
+        if (process_id := os.getpid()) not in self._pools:
+            pool = self._create_pool()
+            pool.ConnectionCls = _VerifiedConnection
+            self._pools.setdefault(process_id, pool)
+        return self._pools[process_id]
 
     def post_request(self, path: str, body: bytes, *, timeout_seconds: float) -> tuple[int, bytes]:
         """Post `body` to `path`, and return the response's status and body.

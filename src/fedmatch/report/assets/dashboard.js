@@ -102,7 +102,12 @@ function formatDuration(seconds) {
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
 }
 
+const listAtlases = (runId) => latestState.atlas_runs.value?.[runId] ?? [];
+
+/** A run of an atlas also transfers labels, so its atlas can show it as paused after it has succeeded. */
 function describeRun(run) {
+  const pauses = run.state === "succeeded" ? listAtlases(run.run_id).filter(({ pause_reason }) => pause_reason) : [];
+  const pauseTexts = pauses.map(({ atlas, pause_reason }) => `Matched, but atlas ${atlas} waits for its labels: ${pause_reason}`);
   const isUnfinished = UNFINISHED_STATES.includes(run.state);
   const isCancelling = isUnfinished && run.is_cancel_requested;
   const waitingFor = run.waiting_for.length > 0 && `waiting for ${run.waiting_for.join(" and ")}`;
@@ -115,10 +120,10 @@ function describeRun(run) {
     protein: [run.protein_site, run.protein_dataset].filter(Boolean).join("/"),
     rna: [run.rna_site, run.rna_dataset].filter(Boolean).join("/"),
     seed: `seed ${run.seed}`,
-    state: run.state,
+    state: pauses.length > 0 ? "paused" : run.state,
     progress: [isCancelling && "cancellation requested", waitingFor].filter(Boolean).join(", "),
     warning: run.warning ? "inconclusive" : run.has_unmatched_selection ? "partly unmatched" : "",
-    reason: [run.reason, run.warning, unmatched, run.notice].filter(Boolean).join("\n"),
+    reason: [...pauseTexts, run.reason, run.warning, unmatched, run.notice].filter(Boolean).join("\n"),
     rounds: run.rounds,
     duration: formatDuration(run.run_seconds),
     submission: timeFormat.format(run.submitted_at * 1000),
@@ -129,9 +134,13 @@ function describeRun(run) {
 }
 
 function renderRuns(runs) {
-  renderTable("runs", prioritizeStates(runs, UNFINISHED_STATES).map(describeRun));
+  const rows = runs.map(describeRun);
+  renderTable("runs", prioritizeStates(rows, UNFINISHED_STATES));
   setText(getElement("active-count"), String(countStates(runs, "queued", "running")));
-  setText(getElement("paused-count"), String(countStates(runs, "paused")));
+  // An atlas can wait for a run that has succeeded too long ago to be listed.
+  const atlasIds = Object.keys(latestState.atlas_runs.value ?? {}).filter((id) => listAtlases(id).some(({ pause_reason }) => pause_reason));
+  const listedIds = new Set(rows.map(({ id }) => id));
+  setText(getElement("paused-count"), String(countStates(rows, "paused") + atlasIds.filter((id) => !listedIds.has(id)).length));
 }
 
 function renderDatasetOptions(side, sites) {
@@ -177,9 +186,10 @@ function renderServers(servers) {
   setText(getElement("server-count"), `${countStates(servers, "online")} of ${servers.length}`);
 }
 
-function renderState({ runs, nodes, server_names }) {
+function renderState({ runs, nodes, atlas_runs, server_names }) {
   if (runs.value) renderRuns(runs.value.statuses);
-  showNotice("runs-warning", "partial", runs.value?.warning && !runs.error ? `Warning: ${runs.value.warning}` : "");
+  const warning = runs.value?.warning ?? (atlas_runs.error && `runs may be paused for an atlas: ${atlas_runs.error}`);
+  showNotice("runs-warning", "partial", warning && !runs.error ? `Warning: ${warning}` : "");
   if (nodes.value) renderNodes(nodes.value);
   if (nodes.error) renderServers(server_names.map((name) => ({ name, state: "offline" })));
   else if (nodes.value) renderServers(nodes.value.servers);
@@ -283,7 +293,9 @@ async function submitRun() {
   const { run, links } = await sendRequest("runs", { method: "POST", body });
   const unlinkedMarkers = links.unlinked_markers.join(", ") || "none";
   const ending = UNFINISHED_STATES.includes(run.state) ? "" : ` It has already ended as ${run.state}.`;
-  return `Submitted run ${run.run_id} with ${links.links.length} links.${ending} Markers left unlinked: ${unlinkedMarkers}.`;
+  const isNamesake = (other) => other.name === run.name && other.researcher === run.researcher && other.run_id !== run.run_id;
+  const ambiguity = run.name && latestState.runs.value?.statuses.some(isNamesake) ? ` Another of your runs is named ${run.name}, so commands need the id.` : "";
+  return `Submitted run ${run.run_id} with ${links.links.length} links.${ending}${ambiguity} Markers left unlinked: ${unlinkedMarkers}.`;
 }
 
 async function commandRun(runId, action) {
@@ -301,7 +313,8 @@ form.addEventListener("submit", (event) => {
 getElement("runs").addEventListener("click", ({ target }) => {
   const { action } = target.dataset;
   const runId = target.closest("tr")?.dataset.id;
-  if (action === "resume" || (action === "cancel" && confirm(`Cancel run ${runId}? This cannot be undone.`))) {
+  const consequences = listAtlases(runId).map(({ atlas }) => ` Atlas ${atlas} needs it, and will fail.`).join("");
+  if (action === "resume" || (action === "cancel" && confirm(`Cancel run ${runId}?${consequences} This cannot be undone.`))) {
     const run = latestState.runs.value.statuses.find(({ run_id }) => run_id === runId);
     performAction(target, listRunSites(run), () => commandRun(runId, action));
   }
