@@ -11,6 +11,7 @@ from fedmatch.protocol.records import merge_records
 from fedmatch.replication.ledger import LedgerError
 from fedmatch.site.daemon.computation import EncodedModel
 from fedmatch.site.daemon.host import SiteHost
+from fedmatch.site.daemon.origins import OriginChecks
 from fedmatch.site.daemon.outbox import Outbox
 from fedmatch.site.daemon.permissions import Permissions
 from fedmatch.site.daemon.runs import RunQueue
@@ -38,6 +39,16 @@ def create_model(dataset, record, selection):
 
     model = EncodedModel(dataset, record.request.spec, selection)
     return SimpleNamespace(compute_output=compute_output)
+
+
+class _NoAtlases:
+    """The interface of `PartTable`."""
+
+    async def confirm_run(self, run_id):
+        pass
+
+    def check_run(self, run_id):
+        pass
 
 
 class _Index(MemoryLedger):
@@ -135,7 +146,9 @@ class Site(Node):
     async def _create_host(self):
         state = _ObservedState(self)
         permissions = Permissions(lambda: self.rejection_kind, state.call_disk)
-        outbox = Outbox(None, self.name, self, state, permissions)
+        outbox = Outbox(
+            None, OriginChecks(self.name, state, self, _VERIFIER, permissions, _NoAtlases(), lambda: None, None)
+        )
         self.host = SiteHost(self.name, state, self, permissions, outbox, _VERIFIER, lambda *_: None, create_model)
         self.queue = _SynchronousQueue(self.host)
         self.queue.admission.max_weight = self._max_open_runs

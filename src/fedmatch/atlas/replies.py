@@ -6,10 +6,9 @@ from collections.abc import Collection, Iterable, Mapping, Set
 from msgspec.structs import replace
 
 from fedmatch.protocol.atlas_api import AtlasList, AtlasView
-from fedmatch.protocol.messages import Level
 from fedmatch.protocol.placement import Group
-from fedmatch.replication.atlas_quorum import get_atlas_level, is_atlas_read_quorum, is_atlas_write_quorum
-from fedmatch.replication.quorum import describe_missing_pulls, has_majority
+from fedmatch.replication.atlas_quorum import describe_atlas_catch_up, is_atlas_write_quorum
+from fedmatch.replication.quorum import has_majority
 
 
 def _rank_view(view: AtlasView) -> tuple[object, ...]:
@@ -42,15 +41,7 @@ class AtlasReplies:
 
     def _describe_catch_up(self, sites: Set[str], *, needs_all_sites: bool = False) -> str | None:
         links = {server: reply.link_levels for server, reply in self._lists.items()}
-        missing_pulls = {server: [site for site in sites if not links[server].get(site)] for server in links}
-        levels = {
-            server: Level.NONE if needs_all_sites and missing_pulls[server] else get_atlas_level(links[server], sites)
-            for server in links
-        }
-        if is_atlas_read_quorum(levels, self._servers):
-            return None
-        causes = [f"{server} has not answered" for server in sorted(self._servers - links.keys())]
-        return "; ".join([*causes, describe_missing_pulls(missing_pulls)])
+        return describe_atlas_catch_up(links, sites, self._servers, needs_all_sites=needs_all_sites)
 
     def describe_omission(self) -> str | None:
         """Return why the replies may lack a whole atlas, of which a single site can have the last copy."""

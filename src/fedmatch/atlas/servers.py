@@ -65,6 +65,8 @@ class AtlasServers:
                     replies[server] = result
                 if end_time is None and not find_gap():
                     end_time = time.monotonic() + _GRACE_SECONDS
+            if not replies and pool.members.placement is placement:
+                pool.fetch_membership(holders)
             if pool.members.placement is placement:
                 if cause := find_gap():
                     raise combine_errors([UnavailableError(cause), *errors])

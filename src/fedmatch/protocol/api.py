@@ -90,6 +90,15 @@ class GetRecord(Message, frozen=True):
     run_id: RunId
     needs_quorum: bool = False
     """From a site's command: whether the reply must be that of a read quorum, which the serving site has merged."""
+    needs_levels: bool = False
+    """From a site's command: whether the reply should be a `RecordCopy`. Protocol version 6 adds it."""
+
+
+class RecordCopy(RunRecord, frozen=True):
+    """A server's record, merged after the request with those of the sites that it reaches."""
+
+    levels: dict[str, Level] | None = None
+    """The level of each of these nodes. None from a server of protocol version 5."""
 
 
 class ListRuns(Message, frozen=True):
@@ -253,6 +262,8 @@ class SiteInfo(msgspec.Struct, frozen=True):
     """The connected site's ready workers, and all that it expects."""
     epoch: str = ""
     """The epoch of the connected site's status, for the nonce of a new run."""
+    withdrawn_digests: frozenset[str] = frozenset()
+    """The datasets that `datasets` omits because of a withdrawal which the site has published while it was stopped."""
 
     @property
     def is_serving(self) -> bool:

@@ -7,7 +7,7 @@ holds its part: the header and what concerns its own runs. See journal/atlas-des
 from collections import defaultdict
 from collections.abc import Iterable
 from functools import lru_cache
-from typing import Annotated, Literal, Self
+from typing import Annotated, Literal, NamedTuple, Self
 
 import msgspec
 
@@ -200,6 +200,19 @@ class AtlasRecord(Record, frozen=True):
         return parts
 
 
+class AtlasDecisions(NamedTuple):
+    """What is in force for one version. The egress and the exports read nothing else of its commands."""
+
+    is_active: bool
+    """Whether sites may send data for the version."""
+    actions: frozenset[AtlasAction]
+    signed_run_commands: tuple[Signed, ...]
+
+
+def get_decisions(record: AtlasRecord) -> AtlasDecisions:
+    return AtlasDecisions(not record.actions, record.actions, record.signed_run_commands)
+
+
 class RunProgress(msgspec.Struct, frozen=True, omit_defaults=True):
     """What the status of an atlas needs of a run's record."""
 
@@ -279,6 +292,11 @@ def describe_dataset(request: RunRequest, side: Side) -> str:
 
 def describe_pair(request: RunRequest) -> str:
     return " x ".join(describe_dataset(request, side) for side in SIDES)
+
+
+def list_run_datasets(run: AtlasRun) -> list[tuple[str, str]]:
+    """Return the site and the digest of both datasets."""
+    return [(run.request.get_site(side), run.request.spec.get_dataset(side)) for side in SIDES]
 
 
 def group_site_runs(runs: Iterable[AtlasRun]) -> dict[str, list[AtlasRun]]:

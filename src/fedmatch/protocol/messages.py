@@ -32,6 +32,8 @@ PAGE_RECORD_COUNT = 200
 SITE_PATH, SHARD_PATH = "/v1/site", "/v1/shard"
 RECORD_PATH = "/v1/record"
 """A site's command posts `GetRecord` there, for a run of that site."""
+ATLAS_PARTS_PATH = "/v1/atlas-parts"
+"""A site's command posts `GetAtlasParts` there."""
 WITHDRAWALS_PATH = "/v1/withdrawals"
 MAX_WITHDRAWAL_COUNT = 100_000
 MAX_WITHDRAWALS_BYTES = 3 * 140 * MAX_WITHDRAWAL_COUNT
@@ -226,7 +228,7 @@ class ReleaseStored(Message, frozen=True):
     pass
 
 
-# Atlases: a server calls a site, except for `RelayRelease` and `RequestAlignment`. Protocol version 5 adds these.
+# Atlases: a server calls a site, except for `GetAtlasParts`, `RelayRelease` and `RequestAlignment`.
 
 
 class ListAtlases(Message, frozen=True):
@@ -252,6 +254,27 @@ class MergeAtlas(Message, frozen=True):
 class AtlasMerged(Message, frozen=True):
     record: AtlasRecord | None
     """The site's part, if it differs from the one in the request."""
+
+
+class GetAtlasParts(Message, frozen=True):
+    """A site's read of its parts, before it sends or exports anything for them. Protocol version 6 adds it."""
+
+    researcher: Name
+    name: Name | None
+    """None for all atlases of the researcher."""
+    digests: frozenset[Digest]
+    """The digests of the parts that the site holds, which the reply omits."""
+    exported_key: AtlasKey | None = None
+
+
+class AtlasParts(Message, frozen=True):
+    parts: tuple[AtlasRecord, ...]
+    link_levels: dict[str, Level]
+    """For each known site, the server's level if that were the only one."""
+    retired_sites: frozenset[str]
+    membership_version: int
+    has_withdrawal: bool
+    """Whether a donor has been withdrawn from a dataset on which the site's export of `exported_key` depends."""
 
 
 class GetAtlasProgress(Message, frozen=True):
@@ -285,6 +308,14 @@ class AlignmentReply(Message, frozen=True):
 class ComputeAtlasSummary(Message, frozen=True):
     key: AtlasKey
     dataset: Name
+    is_confirmation: bool = False
+    """Whether the server holds the summary already. A site of protocol version 5 sends it again."""
+
+
+class SummaryConfirmed(Message, frozen=True):
+    """The site would send its summary now too."""
+
+    alignment_digest: Digest | None
 
 
 class AtlasSummary(Message, frozen=True):
@@ -572,8 +603,10 @@ ReleaseReply = ReleaseKey | ReleasePending | Release | ReleaseStored
 AtlasMessage = ListAtlases | MergeAtlas | GetAtlasProgress
 AtlasReply = AtlasDigests | AtlasMerged | AtlasReport
 _Replication = Pull | Page | RecordsChanged | Withdrawals | Membership
-_AtlasToSite = AtlasMessage | ComputeAtlasSummary | ComputePopulations | ReleaseRelayed | AlignmentReply
-_AtlasToServer = AtlasReply | AtlasSummary | Populations | RelayRelease | RequestAlignment
+_AtlasToSite = AtlasMessage | ComputeAtlasSummary | ComputePopulations | ReleaseRelayed | AlignmentReply | AtlasParts
+_AtlasToServer = (
+    AtlasReply | AtlasSummary | SummaryConfirmed | Populations | RelayRelease | RequestAlignment | GetAtlasParts
+)
 ServerToSite = RunMessage | ReleaseMessage | _AtlasToSite | Close | _Replication | ServerStatus
 SiteToServer = RunReply | ReleaseReply | _AtlasToServer | _Replication | Catalog | SiteStatus | StartFailure
 ServerToShard = Solve | Align | ServerStatus | Membership | AttachToServer

@@ -216,6 +216,11 @@ class RunRecord(SignedRun, frozen=True):
         return bool(self.commits) and self.commits[-1].report.is_final
 
     @property
+    def is_inconclusive(self) -> bool:
+        """Whether the committed round 0 has not passed its quality check."""
+        return bool(self.commits) and "is_inconclusive" in self.commits[0].report.metrics
+
+    @property
     def has_result(self) -> bool:
         """Whether both sites hold the outcome `succeeded` and the run has not been removed."""
         is_succeeded = self.outcome is not None and self.outcome.state == "succeeded"

@@ -14,7 +14,7 @@ from fedmatch.releases import profiles
 from fedmatch.releases.expansion import add_columns
 from fedmatch.releases.interfaces import Permissions, ReceivedRelease, ReceiverCells, ReleasedFields
 
-POLICY_KEYS: tuple[str, ...] = ("released_marker_profiles",)
+POLICY_KEYS: tuple[str, ...] = ("released_marker_profiles", "accept_inconclusive")
 IS_ORDERED = False
 compute_release, is_valid_content = profiles.compute_release, profiles.is_valid_content
 

@@ -1,8 +1,13 @@
 """Verifies that everything in a received atlas record is its researcher's."""
 
+from contextlib import suppress
+
+import msgspec
+
 from fedmatch.pki.identity import Identity
 from fedmatch.pki.signatures import SignatureError
-from fedmatch.protocol.atlas import AtlasRecord
+from fedmatch.protocol.atlas import AtlasRecord, get_decisions
+from fedmatch.protocol.records import RunCommand
 from fedmatch.replication.verifier import RecordVerifier
 
 
@@ -24,3 +29,13 @@ def verify_atlas(verifier: RecordVerifier, record: AtlasRecord, site: str | None
         raise SignatureError(f"the runs of atlas {header.name} differ from those that its header lists")
     if site is not None and parts.get(site) != record:
         raise SignatureError(f"the record is not the part of site {site} in atlas {header.name}")
+
+
+def list_run_commands(verifier: RecordVerifier, record: AtlasRecord) -> set[RunCommand]:
+    """Return the commands in force for the runs of the verified `record`, except those of a revoked certificate."""
+    commands = set()
+    for signed in get_decisions(record).signed_run_commands:
+        with suppress(SignatureError):
+            verifier.check_not_revoked(signed)
+            commands.add(msgspec.msgpack.decode(signed.body, type=RunCommand))
+    return commands

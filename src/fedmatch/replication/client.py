@@ -131,8 +131,8 @@ class QuorumClient(ServerPool):
                 describe_missing_pulls(missing_pulls),
             )
             return combine_errors([*(UnavailableError(cause) for cause in causes if cause), *errors])
-        if all(map(self.is_avoided, holders)):  # If they have all been removed, any other server says so.
-            self.read_loads([name for name in self._shuffle_servers() if name not in holders][:COPY_COUNT])
+        if all(map(self.is_avoided, holders)):
+            self.fetch_membership(holders)
         if isinstance(combine_errors(errors), NotFoundError):
             try:
                 self._check_membership(run_id)
@@ -376,6 +376,8 @@ class QuorumClient(ServerPool):
             gap = query_servers(list(run_lists), needs_sites=True)
         if gap and (missing_servers := names - run_lists.keys()):
             gap = query_servers(missing_servers, needs_sites=True)
+        if not run_lists:
+            self.fetch_membership(names)
         if not gap or gap.sites:
             return dict(sorted(run_lists.items())), gap
         error = combine_errors([UnavailableError(gap.message), *errors])
@@ -393,4 +395,8 @@ def _has_both_sites(replies: Mapping[str, api.StatusReply]) -> bool:
 
 
 def select_newest_site(views: Iterable[api.SiteInfo]) -> api.SiteInfo:
-    return max(views, key=lambda site: (site.is_connected, site.catalog_version))
+    """Only some servers hold a withdrawal that a stopped site has published, so those of all `views` apply."""
+    views = list(views)
+    newest = max(views, key=lambda site: (site.is_connected, site.catalog_version))
+    withdrawn = frozenset[str]().union(*(site.withdrawn_digests for site in views))
+    return replace(newest, datasets=tuple(info for info in newest.datasets if info.digest not in withdrawn))

@@ -159,12 +159,23 @@ class ListReader:
     def _get_site(self, researcher: str, name: str) -> api.SiteInfo:
         catalog = self._sites.catalogs.get(name, messages.Catalog(()))
         datasets, status = list_visible_datasets(catalog, researcher), self._sites.get_status(name)
+        withdrawn = frozenset(info.digest for info in datasets if (name, info.digest) in self._sites.withdrawn_datasets)
+        datasets = tuple(info for info in datasets if info.digest not in withdrawn)
         reason = self._sites.describe_catch_up(name)
-        has_retired = any(catalog.is_listed(researcher, dataset) for dataset in catalog.retired_digests)
+        has_retired = bool(withdrawn) or any(catalog.is_listed(researcher, item) for item in catalog.retired_digests)
         is_listed = catalog.is_listed(researcher)
         worker_counts, epoch = (status.worker_counts, status.epoch) if status else ((0, 0), "")
         return api.SiteInfo(
-            name, status is not None, datasets, is_listed, reason, catalog.version, has_retired, worker_counts, epoch
+            name,
+            status is not None,
+            datasets,
+            is_listed,
+            reason,
+            catalog.version,
+            has_retired,
+            worker_counts,
+            epoch,
+            withdrawn,
         )
 
     def get_overview(self, researcher: str) -> api.Overview:

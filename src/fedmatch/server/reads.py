@@ -62,9 +62,12 @@ class RunReader:
         record = await self._runs.read_record(request.run_id)
         if record is None or site not in record.request.sites:
             raise NotFoundError(f"site {site} has no such run")
-        if not request.needs_quorum:
+        if not (request.needs_quorum or request.needs_levels):
             return record
-        self.check_read_quorum(exchange := await self.read_record(record, time.monotonic() + SITE_REPLY_SECONDS))
+        exchange = await self.read_record(record, time.monotonic() + SITE_REPLY_SECONDS)
+        if request.needs_levels:
+            return api.RecordCopy(**asdict(exchange.record), levels=exchange.levels)
+        self.check_read_quorum(exchange)
         if site not in exchange.acknowledging_nodes:
             raise UnavailableError(exchange.describe_failure(site))
         return exchange.record

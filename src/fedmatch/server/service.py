@@ -32,7 +32,7 @@ from fedmatch.transport.membership import MembershipStore
 _LOGGER = logging.getLogger(__name__)
 _MIN_TLS_PROCESS_CORE_COUNT = 4
 """The process takes a third of the work off the event loop, but adds a quarter to the total."""
-_PLACED_PATHS = api.API_PATH, messages.WITHDRAWALS_PATH, ATLAS_PATH
+_PLACED_PATHS = api.API_PATH, messages.WITHDRAWALS_PATH, messages.ATLAS_PARTS_PATH, ATLAS_PATH
 _SITE_LINK = LinkOptions(messages.SiteToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 _SHARD_LINK = LinkOptions(messages.ShardToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 
@@ -74,6 +74,12 @@ async def serve_server(directory: Path) -> None:
         decode = msgspec.msgpack.Decoder(api.GetRecord).decode
         return await create_response(lambda: researcher_api.reader.read_site_record(site, decode(body)))
 
+    async def send_atlas_parts(request: web.Request) -> web.Response:
+        site = get_request_identity(request, "site").name
+        body = await read_body(request.clone(client_max_size=messages.MAX_WITHDRAWALS_BYTES))
+        decode = msgspec.msgpack.Decoder(messages.GetAtlasParts).decode
+        return await create_response(lambda: atlas_api.read_parts(site, decode(body)))
+
     @web.middleware
     async def check_membership(request: web.Request, handler: Handler) -> web.StreamResponse:
         """The second check covers a write that may have missed the copy of this server's records to a new holder."""
@@ -95,6 +101,7 @@ async def serve_server(directory: Path) -> None:
     atlas_api = AtlasApi(scheduler, verifier)
     scheduler.sites.relay_release = partial(relay_for_site, scheduler.runs, researcher_api.writer)
     scheduler.sites.request_alignment = atlas_api.coordinator.handle_request
+    scheduler.sites.read_atlas_parts = atlas_api.read_parts
     application = web.Application(
         client_max_size=api.MAX_REQUEST_BYTES, middlewares=[check_revocations, check_membership]
     )
@@ -104,6 +111,7 @@ async def serve_server(directory: Path) -> None:
     application.router.add_post(ATLAS_PATH, atlas_api.handle_request)
     application.router.add_post(messages.WITHDRAWALS_PATH, store_withdrawals)
     application.router.add_post(messages.RECORD_PATH, send_record)
+    application.router.add_post(messages.ATLAS_PARTS_PATH, send_atlas_parts)
     application.router.add_post(
         api.MEMBERSHIP_PATH, MembershipApi(directory, store, scheduler, verifier).handle_request
     )

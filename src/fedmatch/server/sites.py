@@ -23,7 +23,7 @@ from fedmatch.replication.puller import RecordPuller, get_announcement_seconds
 from fedmatch.replication.server_state import ServerCatchUp
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.replication.watches import RunAges
-from fedmatch.replication.withdrawals import SiteRecords, create_site_records, merge_site_records
+from fedmatch.replication.withdrawals import SiteRecords, create_site_records, merge_site_records, read_withdrawals
 from fedmatch.server.ledger import BatchWriter
 from fedmatch.server.members import Members
 from fedmatch.server.runs import RunTable
@@ -56,7 +56,8 @@ class SiteLink:
 class SiteRegistry:
     relay_release: Callable[[str, messages.RelayRelease], Awaitable[messages.ReleaseRelayed]]
     request_alignment: Callable[[str, messages.RequestAlignment], Awaitable[messages.AlignmentReply]]
-    """These two handle the requests of a site. They are set before the server accepts connections."""
+    read_atlas_parts: Callable[[str, messages.GetAtlasParts], Awaitable[messages.AtlasParts]]
+    """These three handle the requests of a site. They are set before the server accepts connections."""
 
     def __init__(
         self,
@@ -80,6 +81,11 @@ class SiteRegistry:
         """The catalogs without those that were only read from the ledger, and that may therefore predate an edit of a
         policy.
         """
+        self.withdrawn_datasets: set[tuple[str, str]] = set()
+        """The site and the digest of each dataset with a withdrawal that this server holds."""
+        with suppress(LedgerError):  # The exchange with each site reports it.
+            for site, withdrawals in read_withdrawals(members.directory, runs.ledger).items():
+                self._note_withdrawals(site, withdrawals)
         self._announcement: asyncio.TimerHandle | None = None
         self._start_time = self.catch_up_time = time.monotonic()
         self._runs, self._verifier, self._on_change = runs, verifier, on_change
@@ -311,7 +317,11 @@ class SiteRegistry:
 
     async def store_site_records(self, site: str, records: Sequence[TypedRecord]) -> messages.Withdrawals:
         replies, index = await self._record_writer.write_record((site, records))
+        self._note_withdrawals(site, replies[index])
         return replies[index]
+
+    def _note_withdrawals(self, site: str, withdrawals: messages.Withdrawals) -> None:
+        self.withdrawn_datasets.update((site, key.dataset_digest) for key in withdrawals.keys)
 
     async def _handle_message(self, link: SiteLink, message: messages.SiteToServer) -> messages.ServerToSite | None:
         site = link.connection.peer.name
@@ -343,6 +353,9 @@ class SiteRegistry:
                 return await self.relay_release(site, message)
             case messages.RequestAlignment():
                 return await self.request_alignment(site, message)
+            case messages.GetAtlasParts():
+                with suppress(UnavailableError):  # The site counts this server as absent.
+                    return await self.read_atlas_parts(site, message)
             case messages.Membership():
                 return await self._members.adopt_membership(message)
             case messages.Withdrawals():

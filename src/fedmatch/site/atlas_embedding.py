@@ -5,7 +5,7 @@ from fedmatch.atlas.alignment.site import Embedding, RunAxes, extract_axes, summ
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.signatures import read_identity
-from fedmatch.protocol.atlas import AtlasRecord
+from fedmatch.protocol.atlas import AtlasRecord, get_decisions
 from fedmatch.site.storage.atlases import create_alignment_store, create_atlas_store
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.results import load_stored_result
@@ -24,7 +24,7 @@ def read_alignment(layout: SiteLayout, atlas: AtlasRecord, dataset_name: str) ->
         return decode_arrays(alignment.datasets[dataset_name])
     layout.check_disks_are_readable()
     subject = f"version {atlas.header.version} of atlas {atlas.header.name} has no embedding at this site"
-    if atlas.actions:
+    if get_decisions(atlas).actions:
         raise InputError(f"{subject}, and has been cancelled or superseded")
     raise UnavailableError(f"{subject} yet; that needs the runs of all its sites, as `fedmatch atlas status` shows")
 

@@ -16,7 +16,7 @@ from fedmatch.atlas.vote_file import VoteFile
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.pki.identity import NAME_PATTERN
 from fedmatch.pki.signatures import read_identity
-from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, describe_dataset, describe_pair
+from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, describe_dataset, describe_pair, get_decisions
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.protocol.spec import PARTNER_SIDES
 from fedmatch.protocol.text import escape_text
@@ -25,25 +25,28 @@ from fedmatch.results.cells import Cells, ResultCells
 from fedmatch.results.lookup import POSITIONAL_NAMES_KEY
 from fedmatch.results.table import ReportProgress, build_anndata
 from fedmatch.site.atlas_embedding import read_alignment, read_embedding
-from fedmatch.site.export import export_fields, open_fields
+from fedmatch.site.export import export_fields, open_checked_fields
+from fedmatch.site.governance.export_gate import CurrentAtlas, ExportGate
 from fedmatch.site.storage.atlases import list_atlas_parts
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
 from fedmatch.site.storage.records import read_site_record
 
 
-def _find_part(layout: SiteLayout, name: str, version: int | None) -> AtlasRecord:
+def _find_part(layout: SiteLayout, gate: ExportGate, name: str, version: int | None) -> CurrentAtlas:
     if not (match := re.fullmatch(f"(?:({NAME_PATTERN})/)?({NAME_PATTERN})", name)):
         raise InputError(f"an atlas is given as NAME or RESEARCHER/NAME, got {name!r}")
-    if not (parts := list_atlas_parts(layout, f"{match[1] or '*'}.{match[2]}.??????.{'?' * 16}")):
-        layout.check_disks_are_readable()
-        raise NotFoundError(f"atlas {name} is unknown at this site, or removed; `fedmatch site atlases` lists all")
+    parts = list_atlas_parts(layout, f"{match[1] or '*'}.{match[2]}.??????.{'?' * 16}")
     if len(names := sorted({f"{part.header.researcher}/{part.header.name}" for part in parts})) > 1:
         raise InputError(f"several researchers have an atlas {name}; choose one of: {', '.join(names)}")
-    if not (chosen := [part for part in parts if version in (None, part.header.version)]):
+    researcher = parts[0].header.researcher if parts else match[1]
+    if researcher and (atlas := gate.read_atlas(researcher, match[2], version)):
+        return atlas
+    if parts and version is not None and all(part.header.version != version for part in parts):
         versions = ", ".join(str(part.header.version) for part in parts)
         raise NotFoundError(f"this site has no version {version} of atlas {name}; it has: {versions}")
-    return chosen[-1]
+    layout.check_disks_are_readable()
+    raise NotFoundError(f"atlas {name} is unknown at this site, or removed; `fedmatch site atlases` lists all")
 
 
 def _select_dataset(atlas: AtlasRecord, site: str, dataset: str | None) -> str:
@@ -71,7 +74,7 @@ def _check_run_is_complete(layout: SiteLayout, atlas: AtlasRecord, site: str, ru
         raise InputError(f"{subject} is {record.outcome.state} ({record.outcome.reason}); {remedy}")
     if record is not None and record.notice_text:
         raise InputError(f"{subject} has no labels, and {record.notice_text}; {remedy}")
-    if atlas.actions:
+    if get_decisions(atlas).actions:
         raise InputError(f"{subject} has no labels, and the version has been cancelled or superseded")
     raise UnavailableError(
         f"{subject} has not {'delivered its labels' if record and record.has_result else 'ended'} yet"
@@ -92,21 +95,25 @@ class AtlasFields:
     def __init__(
         self,
         directory: Path,
-        atlas: AtlasRecord,
+        name: str,
+        version: int | None,
         dataset: str | None,
         offline: bool,
         votes: VoteFile,
         report_progress: ReportProgress,
     ) -> None:
-        layout, site, header = load_readable_layout(directory), read_identity(directory).name, atlas.header
+        layout, site = load_readable_layout(directory), read_identity(directory).name
+        atlas, self._has_withdrawal = _find_part(layout, gate := ExportGate(layout, is_offline=offline), name, version)
+        header = atlas.header
         runs = atlas.group_dataset_runs(site)[dataset := _select_dataset(atlas, site, dataset)]
         if not (header.settings.has_embedding or any(run.find_incoming_release(site) for run in runs)):
             raise InputError(f"atlas {header.name} has no embedding, and no partner of dataset {dataset} sends labels")
         for run in runs:
             _check_run_is_complete(layout, atlas, site, run)
         alignment = read_alignment(layout, atlas, dataset) if header.settings.has_embedding else None
+        gate.check_atlas_runs([run.run_id for run in runs])
         self.imputers: list[Imputer] = []
-        self._offline, self._votes = offline, votes
+        self._votes = votes
         self._versions: dict[str, str] = {}
         self._samples: dict[str, PartnerLabels] = {}
         self._omitted_labels: dict[str, list[str]] = {}
@@ -132,7 +139,7 @@ class AtlasFields:
         settings, request = atlas.header.settings, run.request
         partner, partner_side = request.get_partner(site), PARTNER_SIDES[request.get_side(site)]
         partner_dataset = describe_dataset(request, partner_side)
-        with open_fields(directory, run.run_id, accept_lost_releases=True, offline=self._offline) as fields:
+        with open_checked_fields(directory, run.run_id, accept_lost_releases=True) as fields:
             if not self._versions:
                 self.cells: ResultCells = fields.cells
                 self.digest = request.spec.get_dataset(request.get_side(site))
@@ -174,8 +181,10 @@ class AtlasFields:
             key: [f"with {partners}: {text}" for partners, text in _group_partners(texts)]
             for key, texts in self._run_messages.items()
         }
-        if "supersede" in atlas.actions:
+        if "supersede" in get_decisions(atlas).actions:
             messages["notice"].append(f"researcher {header.researcher} has replaced this version of the atlas")
+        if self._has_withdrawal:
+            messages["notice"].append("a donor has been withdrawn from a dataset that this version of the atlas uses")
         messages["label_warning"] = [
             f"{partner} appears to swap the labels {first!r} and {second!r}, compared with the other partners"
             for partner, agreement in agreements.items()
@@ -199,7 +208,7 @@ def open_atlas(
 ) -> Iterator[AtlasFields]:
     layout = load_readable_layout(directory)
     with closing(VoteFile(temporary_directory)) as votes:
-        fields = AtlasFields(directory, _find_part(layout, name, version), dataset, offline, votes, report_progress)
+        fields = AtlasFields(directory, name, version, dataset, offline, votes, report_progress)
     with explain_dataset_loss(layout, fields.digest):
         yield fields
 

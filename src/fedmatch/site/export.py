@@ -13,7 +13,7 @@ from fedmatch.results.export import check_output_path, write_result
 from fedmatch.results.fields import SITE_WARNING_KEYS, ResultFields
 from fedmatch.results.lookup import POSITIONAL_NAMES_KEY
 from fedmatch.results.table import ExportFields, ReportProgress, build_anndata
-from fedmatch.site.governance.staleness import check_result_is_current
+from fedmatch.site.governance.export_gate import ExportGate
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.deliveries import describe_lost_releases, is_superseded
@@ -49,8 +49,21 @@ def open_fields(
     offline: bool = False,
     selection: FeatureSelection = NO_SELECTION,
 ) -> Iterator[ResultFields]:
+    ExportGate(load_readable_layout(directory), is_offline=offline).check_run(run_id)
+    with open_checked_fields(directory, run_id, label_column, accept_lost_releases, selection) as fields:
+        yield fields
+
+
+@contextmanager
+def open_checked_fields(
+    directory: Path,
+    run_id: str,
+    label_column: str | None = None,
+    accept_lost_releases: bool = False,
+    selection: FeatureSelection = NO_SELECTION,
+) -> Iterator[ResultFields]:
+    """Call it only for a run that has just passed the `ExportGate`."""
     layout = load_readable_layout(directory)
-    check_result_is_current(layout, run_id, is_offline=offline)
     result = load_stored_result(directory, run_id)
     record, side = result.record, result.dataset.side
     stored_releases = find_releases(layout, run_id, record.commits[-1].version)

@@ -1,6 +1,7 @@
 """Blocking requests to the consortium's servers."""
 
 import math
+import random
 import ssl
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
@@ -17,7 +18,8 @@ import msgspec
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.pki.credentials import load_credentials
 from fedmatch.protocol import api
-from fedmatch.protocol.messages import Membership, Message, describe_upgrade
+from fedmatch.protocol.messages import WITHDRAWALS_PATH, Membership, Message, Withdrawals, describe_upgrade
+from fedmatch.protocol.placement import COPY_COUNT
 from fedmatch.protocol.releases import is_unknown_kind_error
 from fedmatch.transport.config import ServerAddress, load_node_config
 from fedmatch.transport.https import ServerEndpoint
@@ -37,6 +39,7 @@ _CHECK_SECONDS = 0.25
 """The interval at which a long poll checks its server's probes."""
 _LOAD_SECONDS, _MIN_STRAGGLER_SECONDS = 1.0, 0.05
 _MAX_THREAD_COUNT = 64
+_LOAD_REQUEST = api.GetLoad()
 _ERROR_TYPES: dict[int, type[FedmatchError]] = {404: NotFoundError, api.HIDDEN_STATUS_CODE: PolicyError}
 
 
@@ -243,14 +246,39 @@ class ServerPool:
         return replies, errors
 
     def broadcast_to_holders(
-        self, key: str, request: Message, reply_type: type[_Reply], path: str, timeout_seconds: float = _TIMEOUT_SECONDS
+        self,
+        key: str,
+        request: Message,
+        reply_type: type[_Reply],
+        path: str,
+        timeout_seconds: float = _TIMEOUT_SECONDS,
+        is_sufficient: Callable[[Mapping[str, _Reply]], bool] = lambda replies: False,
     ) -> dict[str, _Reply]:
-        """Return the replies of the holders of `key`, by the newest membership that one of them knows."""
+        """Return the replies of the holders of `key` to a site, by the newest membership that a server knows.
+
+        A holder that has recently failed to respond is not asked if the others' replies are `is_sufficient`.
+        """
         while True:
             placement = self.members.placement
-            replies, _ = self.broadcast_request(placement.get_holders(key), request, reply_type, path, timeout_seconds)
+            holders = placement.get_holders(key)
+            avoided = frozenset(filter(self.is_avoided, holders))
+            replies, _ = self.broadcast_request(holders - avoided, request, reply_type, path, timeout_seconds)
+            if avoided and not is_sufficient(replies):
+                replies |= self.broadcast_request(avoided, request, reply_type, path, timeout_seconds)[0]
+            if not replies and self.members.placement is placement:
+                self.fetch_membership(holders, Withdrawals(), WITHDRAWALS_PATH)
             if self.members.placement is placement:
                 return replies
+
+    def fetch_membership(
+        self, absent_servers: Collection[str], request: Message = _LOAD_REQUEST, path: str = api.API_PATH
+    ) -> None:
+        """Ask other servers whether a change has removed `absent_servers`, none of which has answered.
+
+        `request` is any read that this node's role allows. A server with a later membership replies with that instead.
+        """
+        others = sorted(set(self.names).difference(absent_servers), key=lambda s: (self.is_avoided(s), random.random()))
+        self.broadcast_request(others[:COPY_COUNT], request, object, path)
 
 
 def combine_errors(errors: Collection[FedmatchError]) -> FedmatchError:

@@ -29,7 +29,9 @@ from fedmatch.site import atlas_export
 from fedmatch.site.daemon import releases
 from fedmatch.site.daemon import service as site
 from fedmatch.site.daemon.atlas_releases import AtlasSender
-from fedmatch.site.storage.atlases import create_alignment_store
+from fedmatch.site.governance.atlas_releases import AtlasDataset, PlainSummary
+from fedmatch.site.governance.message_rules import PlainRelease
+from fedmatch.site.storage.atlases import create_alignment_store, list_atlas_parts
 from fedmatch.site.storage.layout import load_layout
 from tests.atlas.load import AtlasLoad, find_atlas_violations
 from tests.simulator.cluster.consortium import SITES, simulate_consortium
@@ -42,6 +44,11 @@ _LOAD_SECONDS, _DRAIN_SECONDS = 50.0, 250.0
 _LABELS = msgspec.msgpack.encode(ReleaseContent(b"labels"))
 
 
+async def _check_origin(host, release):
+    await host.outbox.origins.confirm_atlas(release)
+    await host.outbox.origins.check_origin(release)
+
+
 class _LabelHandler(releases.ReleaseHandler):
     """The receiver verifies and stores a release as in production. Its content is constant and not encrypted."""
 
@@ -51,6 +58,7 @@ class _LabelHandler(releases.ReleaseHandler):
 
     async def _send_release(self, signed_release, signed_key, server):
         await asyncio.to_thread(self._verify_request, signed_release, is_sender=True)
+        await _check_origin(self._host, PlainRelease(signed_release, signed_release, None))
         return messages.Release(signed_release, b"", signed_release)
 
     async def _receive_release(self, signed_release, ciphertext, signature):
@@ -65,13 +73,18 @@ class _SummarySender(AtlasSender):
     cache_labels = AsyncMock()
 
     async def handle_message(self, message, server):
-        return await asyncio.to_thread(self._create_summary, message.key, message.dataset)
-
-    def _create_summary(self, key, name):
         try:
-            runs = self._find_dataset(key, name)[0].group_dataset_runs(self._host.site)[name]
+            reply = await asyncio.to_thread(self._create_summary, message.key, message.dataset)
+            if isinstance(reply, messages.AtlasSummary):
+                dataset = AtlasDataset("", message.dataset, (), "", message.key)
+                await _check_origin(self._host, PlainSummary(dataset, None, None))
+                return messages.SummaryConfirmed(reply.alignment_digest) if message.is_confirmation else reply
         except (UnavailableError, RejectionError) as error:
             return messages.Rejected("unavailable", str(error))
+        return reply
+
+    def _create_summary(self, key, name):
+        runs = self._find_dataset(key, name)[0].group_dataset_runs(self._host.site)[name]
         records = [self._host.ledger.read_record(run.run_id) for run in runs]
         if not all(record and record.has_result for record in records):
             return messages.ReleasePending(0.0)
@@ -140,11 +153,12 @@ def simulate_without_shards(schedule, server_count):
 
 
 def _export_site(consortium, site_name, name):
-    """Apply the production checks of an export, and return the version and the digests that it would have."""
+    """Apply an export's checks of the site's own files, and return the version and the digests that it would have."""
     layout = load_layout(get_node_directory(consortium.directory, site_name))
     if not consortium.processes[site_name].is_running:
         raise UnavailableError("the site is down")
-    atlas = atlas_export._find_part(layout, name, None)
+    gate = SimpleNamespace(read_atlas=lambda *_: list_atlas_parts(layout, f"*.{name}.*")[-1])
+    atlas = atlas_export._find_part(layout, gate, name, None)
     for run in atlas.runs:
         atlas_export._check_run_is_complete(layout, atlas, site_name, run)
     atlas_export.read_alignment(layout, atlas, "cells")

@@ -19,7 +19,7 @@ from fedmatch.site.daemon import restrictions
 from fedmatch.site.daemon.run_checks import RunChecks
 from fedmatch.site.governance import confirmation
 from fedmatch.site.governance.policy import Policy, write_policy
-from fedmatch.site.governance.staleness import check_result_is_current, check_site_is_current
+from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.state.identity import is_restored
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.tombstones import write_run_tombstone
@@ -27,6 +27,7 @@ from fedmatch.storage.continuity import invalidate_ctime_marker
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 from tests.simulator.cluster.test_catch_up import SERVERS, assert_runs_succeed
 from tests.simulator.method import ViolationError, require
+from tests.site.governance.exports import check_result_is_current
 
 SITE = "rna-1"
 NO_COPY = pytest.mark.xfail(strict=True, raises=ViolationError, reason="no disk and no process has a trace of it")

@@ -8,6 +8,7 @@ import time
 from contextlib import contextmanager
 from itertools import count
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -20,7 +21,9 @@ from fedmatch.protocol.releases import create_release_request
 from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.commands.prepare import register_dataset
+from fedmatch.site.daemon.atlas_parts import PartTable
 from fedmatch.site.daemon.host import RunContext, SiteHost
+from fedmatch.site.daemon.origins import OriginChecks
 from fedmatch.site.daemon.outbox import Outbox
 from fedmatch.site.daemon.permissions import Permissions, create_input_reader
 from fedmatch.site.daemon.registry import DatasetRegistry
@@ -52,7 +55,12 @@ def create_host(layout, name, registry, create_model=None, selections=None):
     """Call it on the event loop."""
     state = SiteState(layout, SiteLedger(layout), registry.has_withdrawal)
     permissions = Permissions(create_input_reader(layout, registry), state.call_disk)
-    outbox, verifier = Outbox(layout.directory, name, registry, state, permissions), RecordVerifier(layout.directory)
+    verifier = RecordVerifier(layout.directory)
+    parts = PartTable(layout, name, verifier, state.disk_timer, AsyncMock(return_value=[]))
+    origins = OriginChecks(
+        name, state, registry, verifier, permissions, parts, Mock(return_value=None), registry.get_catalog
+    )
+    outbox = Outbox(layout.directory, origins)
     return SiteHost(name, state, registry, permissions, outbox, verifier, lambda *_: None, create_model, selections)
 
 

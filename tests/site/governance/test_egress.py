@@ -12,7 +12,7 @@ from fedmatch.protocol.versions import compute_digest
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.governance.atlas_releases import PLAIN_TABLES, PlainSummary
 from fedmatch.site.governance.egress import Egress
-from fedmatch.site.governance.message_rules import MESSAGE_RULES, PlainRelease, get_message_rule
+from fedmatch.site.governance.message_rules import MESSAGE_RULES, PlainRefusal, PlainRelease, get_message_rule
 from tests.archives.archive import extract_archive
 from tests.site.daemon.serving_site import SitePair
 
@@ -39,10 +39,11 @@ def forbid_key(site, key):
 
 def test_table_has_exactly_the_types_of_a_link_to_a_server():
     outgoing, incoming = set(get_args(messages.SiteToServer)), set(get_args(messages.ServerToSite))
-    assert set(MESSAGE_RULES) == outgoing | incoming | {PlainRelease, PlainSummary, *PLAIN_TABLES.values()}
+    plain_types = {PlainRelease, PlainRefusal, PlainSummary, *PLAIN_TABLES.values()}
+    assert set(MESSAGE_RULES) == outgoing | incoming | plain_types
     accepted = {message_type for message_type, rule in MESSAGE_RULES.items() if rule.may_leave}
     wrapped = {messages.Release, messages.AtlasSummary, messages.Populations}
-    assert accepted == outgoing - wrapped | {PlainRelease, PlainSummary, *PLAIN_TABLES.values()}
+    assert accepted == outgoing - wrapped | plain_types
 
 
 def test_new_message_type_is_neither_sent_nor_answered(monkeypatch):
@@ -76,14 +77,15 @@ def test_each_policy_key_stops_arrays(sites, site, message_type, key, monkeypatc
         site.authorize_message(message, record)
 
 
-@pytest.mark.parametrize("key", MESSAGE_RULES[PlainRelease].policy_keys)
+# test_egress_table.py covers the key that applies only to an inconclusive run.
+@pytest.mark.parametrize("key", [k for k in MESSAGE_RULES[PlainRelease].policy_keys if k != "accept_inconclusive"])
 def test_each_policy_key_stops_a_release(sites, site, key):
     record, kind = sites.read_record(), next((name for name in KINDS if key in KINDS[name].POLICY_KEYS), "labels")
     request = create_release_request(record.run_id, record.commits[-1].version, "rna", kind, ("name",))
     site.edit_policy(released_labels=("name",), cell_columns=("name",), released_genes=("name",))
     site.edit_policy(released_gene_profiles=("*",), released_marker_profiles=("*",))
     site.host.outbox.check_release(request, record)
-    release = PlainRelease(sites.sign_statement(request), None, None, is_cell_column=kind == "labels")
+    release = PlainRelease(signed := sites.sign_statement(request), signed, None, is_cell_column=kind == "labels")
     forbid_key(site, key)
     with pytest.raises((PolicyError, RejectionError), match="policy"):
         site.authorize_message(release, record)
@@ -95,7 +97,7 @@ def test_profile_that_the_policy_has_forbidden_since_its_computation_does_not_le
     content = ReleaseContent(b"", version=CONTENT_VERSION, feature_names=genes)
     site.edit_policy(released_gene_profiles=genes[:1])
     with pytest.raises(PolicyError, match="no longer allows 1 of the features"):
-        site.authorize_message(PlainRelease(sites.sign_statement(request), None, content), record)
+        site.authorize_message(PlainRelease(signed := sites.sign_statement(request), signed, content), record)
 
 
 @pytest.mark.parametrize("key", MESSAGE_RULES[messages.Catalog].policy_keys)

@@ -7,18 +7,20 @@ import pytest
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.signatures import sign_message
+from fedmatch.protocol.api import GetRecord, RecordCopy
 from fedmatch.protocol.messages import Withdrawals
 from fedmatch.protocol.placement import Placement
 from fedmatch.protocol.records import Signed, SiteNotice
 from fedmatch.protocol.restrictions import Generation, WithdrawalKey
 from fedmatch.site.governance.confirmation import confirm_removals
-from fedmatch.site.governance.staleness import check_result_is_current, check_site_is_current
+from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.generations import compute_subject, create_generation
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.storage.continuity import invalidate_ctime_marker, write_ctime_marker
 from fedmatch.transport.servers import ServerPool
 from tests.archives.archive import extract_archive
+from tests.site.governance.exports import check_result_is_current
 
 
 @pytest.fixture
@@ -34,7 +36,7 @@ def cluster(tmp_path, monkeypatch):
         return {} if reply is None else dict.fromkeys(servers, reply), {}
 
     def initialize_pool(pool, _):
-        pool.members = SimpleNamespace(placement=Placement(["server-1"]))
+        pool.members, pool._failure_times = SimpleNamespace(placement=Placement(["server-1"]), addresses={}), {}
 
     monkeypatch.setattr(ServerPool, "__init__", initialize_pool)
     monkeypatch.setattr(ServerPool, "broadcast_request", broadcast_request)
@@ -56,7 +58,11 @@ def test_snapshot_asks_again_after_it_has_learned_of_other_servers(cluster):
 @pytest.mark.parametrize(("kind", "error_type"), [("removed", InputError), ("withdrawn", UnavailableError)])
 def test_snapshot_obeys_its_own_notice_in_the_servers_record(cluster, kind, error_type):
     record = read_site_record(cluster.layout, cluster.run_id)
-    cluster.create_reply = lambda _, request: request if isinstance(request, Withdrawals) else record
+
+    def create_reply(_, request):
+        return {Withdrawals: request, GetRecord: RecordCopy(**msgspec.structs.asdict(record))}.get(type(request))
+
+    cluster.create_reply = create_reply
     check_result_is_current(cluster.layout, cluster.run_id)
     body = msgspec.msgpack.encode(SiteNotice(cluster.run_id, "rna", kind, "b" * 64))
     record = record.add_notice(Signed(body, *sign_message(cluster.layout.directory, body)))

@@ -1,6 +1,8 @@
 """Collects the summaries of an atlas's datasets, has a shard align them, and hands each site its part of the result.
 
 It stores nothing. The alignment is a pure function of the summaries, so any server can repeat it after a crash.
+A site's egress ends at the server, so each attempt asks every site whether its summary may still be used, and a result
+leaves only after an attempt that follows the request.
 """
 
 import asyncio
@@ -29,8 +31,11 @@ _SHARD_SECONDS, _SHARD_SECONDS_PER_RUN = 120.0, 0.5
 @dataclass
 class _State:
     summaries: dict[str, messages.AtlasSummary] = field(default_factory=dict)
-    """The summaries by SITE/DATASET."""
+    """The summaries by SITE/DATASET that their sites have sent or confirmed in the last attempt."""
     result: AtlasAlignment | None = None
+    attempt_count: int = 0
+    confirmed_attempt: int = 0
+    """The number of the last attempt in which every site has confirmed `result`."""
     delay: messages.AlignmentReply = field(default_factory=messages.AlignmentReply)
     task: asyncio.Task[None] | None = None
     expiry: asyncio.TimerHandle | None = None
@@ -49,13 +54,15 @@ class AlignmentCoordinator:
         if state.expiry is not None:
             state.expiry.cancel()
         state.expiry = asyncio.get_running_loop().call_later(_RETENTION_SECONDS, self._states.pop, key)
-        deadline = time.monotonic() + _REPLY_SECONDS
-        while state.result is None and (seconds := deadline - time.monotonic()) > 0:
+        deadline, earlier_count = time.monotonic() + _REPLY_SECONDS, state.attempt_count
+        while state.confirmed_attempt <= earlier_count:
+            if state.result is None and time.monotonic() >= deadline:
+                return state.delay
             if state.task is None or state.task.done():
                 state.task = asyncio.create_task(self._attempt_alignment(key, state))
-            await asyncio.wait([state.task], timeout=seconds)
-            if state.delay.is_server_unsuitable:
-                break
+            await asyncio.wait([state.task], timeout=max(deadline - time.monotonic(), _POLL_SECONDS))
+            if state.result is None and state.delay.is_server_unsuitable:
+                return state.delay
         if state.result is None:
             return state.delay
         prefix, datasets = f"{site}/", state.result.datasets
@@ -64,34 +71,59 @@ class AlignmentCoordinator:
 
     async def _attempt_alignment(self, key: str, state: _State) -> None:
         """The pause at the end of an attempt limits the rate of requests, however many sites are waiting."""
+        state.attempt_count += 1
         try:
             record, parts = await self._table.read_atlas(key)
             if lost_parts := record.header.run_digests.keys() - parts.keys():
                 raise UnavailableError(f"server {self._scheduler.name} lacks the runs of site {min(lost_parts)}")
-            missing = [name for name in record.header.datasets if name not in state.summaries]
-            for cause in filter(None, (self._exchanger.describe_absence(name.partition("/")[0]) for name in missing)):
-                raise UnavailableError(cause)
-            reasons = await asyncio.gather(*(self._collect_summary(key, name, state) for name in missing))
-            state.delay = messages.AlignmentReply(reason=next(filter(None, reasons), None))
-            if len(state.summaries) == len(record.header.datasets):
+            names = record.header.datasets
+            if absences := {n: c for n in names if (c := self._exchanger.describe_absence(n.partition("/")[0]))}:
+                state.summaries = {name: summary for name, summary in state.summaries.items() if name not in absences}
+                raise UnavailableError(next(iter(absences.values())))
+            delays = await asyncio.gather(*(self._collect_summary(key, name, state) for name in names))
+            state.delay = next(filter(None, delays), messages.AlignmentReply())
+            if len(state.summaries) < len(names):
+                state.result = None
+            elif state.result is None:
                 await self._align_summaries(record, state)
-            seconds = _POLL_SECONDS + _POLL_SECONDS_PER_DATASET * len(missing)
+            elif self._check_digests(state, state.result.digest):
+                state.confirmed_attempt = state.attempt_count
+            seconds = _POLL_SECONDS + _POLL_SECONDS_PER_DATASET * len(names)
         except FedmatchError as error:
-            state.delay = messages.AlignmentReply(reason=str(error), is_server_unsuitable=True)
+            state.result, state.delay = None, messages.AlignmentReply(reason=str(error), is_server_unsuitable=True)
             seconds = _POLL_SECONDS
         if state.result is None:
             is_refused = state.delay.reason and not state.delay.is_server_unsuitable
             await asyncio.sleep(_FAILURE_SECONDS if is_refused else seconds)
 
-    async def _collect_summary(self, key: str, name: str, state: _State) -> str | None:
-        """Return why the site refuses. A site that has not completed its runs merely sends nothing yet."""
-        site, _, dataset = name.partition("/")
-        match await self._exchanger.call_site(site, messages.ComputeAtlasSummary(key, dataset), _SITE_SECONDS):
-            case messages.AtlasSummary() as summary:
-                state.summaries[name] = summary
+    async def _collect_summary(self, key: str, name: str, state: _State) -> messages.AlignmentReply | None:
+        """Get the summary, or discard it unless its site confirms it. Return why the site refuses or is absent.
+
+        A site that has not completed its runs merely sends nothing yet.
+        """
+        (site, _, dataset), held = name.partition("/"), state.summaries.pop(name, None)
+        request = messages.ComputeAtlasSummary(key, dataset, is_confirmation=held is not None)
+        try:
+            reply = await self._exchanger.call_site(site, request, _SITE_SECONDS)
+        except FedmatchError as error:
+            return messages.AlignmentReply(reason=str(error), is_server_unsuitable=True)
+        match reply:
+            case messages.AtlasSummary():
+                state.summaries[name] = reply
+            case messages.SummaryConfirmed() if held is not None:
+                state.summaries[name] = messages.AtlasSummary(held.arrays, reply.alignment_digest)
             case messages.Rejected(kind, reason) if kind != "busy":
-                return f"site {site}: {reason}"
+                return messages.AlignmentReply(reason=f"site {site}: {reason}")
         return None
+
+    def _check_digests(self, state: _State, digest: str) -> bool:
+        """Return False, and start again, if a site has stored other axes. Its next summary then has their rotation."""
+        if all(summary.alignment_digest in (None, digest) for summary in state.summaries.values()):
+            return True
+        reason = "a site can no longer send what the other sites were aligned with; run `fedmatch atlas update`"
+        state.result, state.delay = None, messages.AlignmentReply(reason=reason)
+        state.summaries.clear()
+        return False
 
     async def _align_summaries(self, record: AtlasRecord, state: _State) -> None:
         summaries = {name: summary.arrays for name, summary in sorted(state.summaries.items())}
@@ -108,9 +140,5 @@ class AlignmentCoordinator:
         if not isinstance(reply, messages.Aligned) or reply.alignments.keys() != summaries.keys():
             raise UnavailableError(f"shard {shard.name} has not returned the alignment")
         digest = compute_digest(msgspec.msgpack.encode(reply.alignments, order="deterministic"))
-        if any(summary.alignment_digest not in (None, digest) for summary in state.summaries.values()):
-            reason = "a site can no longer send what the other sites were aligned with; run `fedmatch atlas update`"
-            state.delay = messages.AlignmentReply(reason=reason)
-        else:
+        if self._check_digests(state, digest):
             state.result = AtlasAlignment(digest, reply.alignments)
-        state.summaries.clear()  # A site may have stored another server's alignment since it sent its summary.

@@ -7,9 +7,17 @@ from contextlib import suppress
 import msgspec
 from aiohttp import web
 
-from fedmatch.errors import FedmatchError, InputError
-from fedmatch.protocol import atlas_api
-from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, split_key
+from fedmatch.errors import FedmatchError, InputError, UnavailableError
+from fedmatch.protocol import atlas_api, messages
+from fedmatch.protocol.atlas import (
+    AtlasProgress,
+    AtlasRecord,
+    RunProgress,
+    get_researcher_key,
+    list_run_datasets,
+    split_key,
+)
+from fedmatch.protocol.records import SiteNotice
 from fedmatch.replication.atlas_verifier import verify_atlas
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.server.atlases.alignment import AlignmentCoordinator
@@ -72,6 +80,38 @@ class AtlasApi:
                 views = (self._create_view(keys) for name, keys in groups.items() if request.name in (None, name))
                 return atlas_api.AtlasList(await asyncio.gather(*views), levels, self._retired_sites)
 
+    async def read_parts(self, site: str, request: messages.GetAtlasParts) -> messages.AtlasParts:
+        table, members = self._table, self._scheduler.members
+        version = members.membership.version
+        await table.refresh_index()
+        is_holder = members.is_holder(get_researcher_key(request.researcher))
+        # First: a later exchange may add records.
+        levels = self.exchanger.get_link_levels(request.researcher) if is_holder else {}
+        groups, parts, has_withdrawal = table.group_keys(request.researcher), [], False
+        for key in (key for name, keys in groups.items() if request.name in (None, name) for key in keys):
+            if (digest := table.get_entry(key).part_digests.get(site)) is None:
+                continue
+            if digest in request.digests and key != request.exported_key:
+                continue
+            record, site_parts = await table.read_atlas(key)
+            if (part := site_parts.get(site)) is None:
+                raise UnavailableError(f"the ledger has lost a part of atlas {record.header.name}")
+            if part.digest not in request.digests:
+                parts.append(part)
+            if key == request.exported_key:
+                used = record if record.header.settings.has_embedding else part
+                has_withdrawal = bool(self._list_withdrawals(used).runs)
+        return messages.AtlasParts(tuple(parts), levels, self._retired_sites, version, has_withdrawal)
+
+    def _list_withdrawals(self, record: AtlasRecord) -> AtlasProgress:
+        """Return the notices of the withdrawals that this server holds. A stopped site cannot add its own."""
+        withdrawn, runs = self._scheduler.sites.withdrawn_datasets, {}
+        for run in record.runs if withdrawn & self._table.get_entry(record.key).datasets else ():
+            sites = [site for site, digest in list_run_datasets(run) if (site, digest) in withdrawn]
+            if notices := [str(SiteNotice(run.run_id, site, "withdrawn")) for site in sorted(sites)]:
+                runs[run.run_id] = RunProgress(notice="; ".join(notices))
+        return AtlasProgress(record.key, runs)
+
     async def _store_records(self, researcher: str, records: tuple[AtlasRecord, ...]) -> atlas_api.AtlasStored:
         for record in records:
             if record.header.researcher != researcher:
@@ -98,7 +138,7 @@ class AtlasApi:
 
     async def _create_view(self, keys: list[str]) -> atlas_api.AtlasView:
         *earlier_keys, key = keys
-        earlier_keys = [earlier for earlier in earlier_keys if "remove" not in self._table.entries[earlier].marks]
+        earlier_keys = [earlier for earlier in earlier_keys if "remove" not in self._table.get_entry(earlier).marks]
         record, parts = await self._table.read_atlas(key)
         sites = () if "remove" in record.actions else parts.keys()
         reports, absences = await self.exchanger.collect_reports(key, sites, SITE_REPLY_SECONDS)
@@ -110,7 +150,7 @@ class AtlasApi:
             site_progress.append(AtlasProgress(key, runs, digests))
             delays |= {run_id: delay for run_id, delay in report.delays.items() if run_id in run_ids}
         stored = await self._table.read_progress(key)
-        progress = stored.merge(*site_progress) if site_progress else stored
+        progress = stored.merge(*site_progress, self._list_withdrawals(record))
         lost_parts = record.header.run_digests.keys() - parts.keys()
         alignment_delay = min(filter(None, (report.alignment_delay for report in reports.values())), default=None)
         status = get_atlas_status(record, progress, absences, delays, lost_parts, alignment_delay)

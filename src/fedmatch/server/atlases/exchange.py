@@ -118,7 +118,7 @@ class PartExchanger:
         return {site: self._table.history.get_link_level(site, servers) for site in self._sites.catch_up.known_sites}
 
     def list_copy_sites(self, key: str) -> frozenset[str]:
-        digests = self._table.entries[key].part_digests
+        digests = self._table.get_entry(key).part_digests
         return frozenset(s for s, last in self._exchanges.items() if last.digests.get(key, "") == digests.get(s))
 
     async def _exchange_until_equal(self, site: str) -> None:

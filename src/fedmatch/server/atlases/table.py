@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from fedmatch.errors import UnavailableError
-from fedmatch.protocol.atlas import AtlasMark, AtlasProgress, AtlasRecord, split_key
+from fedmatch.protocol.atlas import AtlasMark, AtlasProgress, AtlasRecord, list_run_datasets, split_key
 from fedmatch.replication.quorum import PullHistory
 from fedmatch.server.scheduler import Scheduler
 
@@ -18,11 +18,18 @@ class AtlasEntry(NamedTuple):
     part_digests: dict[str, str]
     """The digest for each site whose part the server has."""
     marks: frozenset[AtlasMark]
+    datasets: frozenset[tuple[str, str]]
+    """The site and the digest of each dataset."""
 
 
 class LoadedAtlas(NamedTuple):
     record: AtlasRecord
     parts: dict[str, AtlasRecord]
+
+
+def _create_loss_error(key: str) -> UnavailableError:
+    _, name, version = split_key(key)
+    return UnavailableError(f"the ledger has lost version {version} of atlas {name}")
 
 
 class AtlasTable:
@@ -49,27 +56,33 @@ class AtlasTable:
                 self._progress_keys = {
                     progress.key for progress in await self._worker.call(self._ledger.list_records, AtlasProgress)
                 }
-                self.entries.clear()
                 self._cache.clear()
+                entries = dict[str, AtlasEntry]()  # Requests read `self.entries` without the lock.
                 for record in records:
-                    await self._index_record(record)
-                self.generation, self.history = generation, PullHistory()
+                    await self._index_record(record, entries)
+                self.entries, self.generation, self.history = entries, generation, PullHistory()
 
-    async def _index_record(self, record: AtlasRecord) -> LoadedAtlas:
+    def get_entry(self, key: str) -> AtlasEntry:
+        """Raise `UnavailableError` if a replaced ledger has lost the version since the caller listed it."""
+        if (entry := self.entries.get(key)) is None:
+            raise _create_loss_error(key)
+        return entry
+
+    async def _index_record(self, record: AtlasRecord, entries: dict[str, AtlasEntry]) -> LoadedAtlas:
         atlas = LoadedAtlas(record, await asyncio.to_thread(record.split_parts))
-        entry = AtlasEntry({site: part.digest for site, part in atlas.parts.items()}, record.marks)
-        if entry != self.entries.get(record.key):
+        datasets = frozenset(dataset for run in record.runs for dataset in list_run_datasets(run))
+        entry = AtlasEntry({site: part.digest for site, part in atlas.parts.items()}, record.marks, datasets)
+        if entry != entries.get(record.key):
             self.change_counts.update(entry.part_digests.keys())
-        self.entries[record.key], self._cache[record.key] = entry, atlas
+        entries[record.key], self._cache[record.key] = entry, atlas
         if len(self._cache) > _MAX_CACHED_COUNT:
             del self._cache[next(iter(self._cache))]
         return atlas
 
     async def _load_record(self, key: str) -> LoadedAtlas:
         if not (records := await self._worker.call(self._ledger.list_records, AtlasRecord, key)):
-            _, name, version = split_key(key)
-            raise UnavailableError(f"the ledger has lost version {version} of atlas {name}")
-        return await self._index_record(records[0])
+            raise _create_loss_error(key)
+        return await self._index_record(records[0], self.entries)
 
     async def read_atlas(self, key: str) -> LoadedAtlas:
         async with self._lock:

@@ -17,15 +17,17 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.release_jobs import JobQueues, QueueKey
+from fedmatch.site.daemon.releases import EMPTY_CONTENT, complete_release
 from fedmatch.site.daemon.workers.jobs import ColumnJob, PopulationJob, SummaryJob
 from fedmatch.site.governance.atlas_releases import (
     PLAIN_TABLES,
     AtlasDataset,
+    PlainPopulations,
     PlainSummary,
     authorize_populations,
     authorize_summary,
 )
-from fedmatch.site.storage.atlases import create_alignment_store, create_atlas_store
+from fedmatch.site.storage.atlases import create_alignment_store
 from fedmatch.site.storage.layout import SiteLayout
 
 _LOGGER = logging.getLogger(__name__)
@@ -41,23 +43,13 @@ class AtlasSender:
         get_superseded_datasets: Callable[[], frozenset[tuple[str, str]]],
     ) -> None:
         self._layout, self._host, self._jobs = layout, host, jobs
-        self._get_superseded_datasets = get_superseded_datasets
+        self._get_superseded_datasets, self._origins = get_superseded_datasets, host.outbox.origins
 
     async def handle_message(self, message: _Request, server: str) -> messages.SiteToServer:
-        outbox, record = self._host.outbox, None
         try:
             if isinstance(message, messages.ComputeAtlasSummary):
-                return await outbox.authorize_message(await self._compute_summary(message), server)
-            job, dataset = await asyncio.to_thread(self._authorize_populations, message)
-            record = await asyncio.to_thread(self._host.ledger.read_record, job.run_id)
-            result = await self._jobs.poll_job(job, QueueKey("populations", bool(job.query.features)))
-            reply = result or messages.ReleasePending(0.0)
-            plain = (
-                PLAIN_TABLES[job.query.table](dataset, reply, job.request, message.signed_key, job.is_cell_column)
-                if isinstance(reply, ReleaseContent)
-                else reply
-            )
-            return await outbox.authorize_message(plain, server)
+                return await self._send_summary(message, server)
+            return await self._send_populations(message, server)
         except RejectionError as error:
             rejection = messages.Rejected(error.kind, str(error))
         except (PolicyError, SignatureError) as error:
@@ -69,8 +61,7 @@ class AtlasSender:
         except (OSError, InputError) as error:
             _LOGGER.error("cannot handle a release of an atlas: %s", error)
             rejection = messages.Rejected("unavailable", "a disk operation failed")
-        # The audit entry of a refused column needs a run's record.
-        return await outbox.authorize_message(rejection, server, record)
+        return self._host.outbox.authorize_control_message(rejection)
 
     async def cache_labels(self, atlas: AtlasRecord) -> None:
         """Label each dataset's meta-cells during its runs, so that no transfer waits for that. Nothing is sent."""
@@ -94,37 +85,50 @@ class AtlasSender:
 
     def _find_dataset(self, key: str, name: str) -> tuple[AtlasRecord, AtlasDataset, str]:
         """Return the site's part, and the dataset `name` in it with its digest."""
-        site = self._host.site
-        if (atlas := create_atlas_store(self._layout).read_file(key)) is None:
-            raise UnavailableError("it has not stored its part of the atlas yet")
-        if atlas.actions:
-            raise RejectionError("failed", "the version of the atlas has been superseded, cancelled or removed")
+        site, atlas = self._host.site, self._origins.parts.read_active_part(key)
         if not atlas.header.settings.has_embedding or not (runs := atlas.group_dataset_runs(site).get(name)):
             raise RejectionError("failed", f"the atlas has no embedding of dataset {name}")
         requests, side = tuple(run.request for run in runs), runs[0].request.get_side(site)
-        dataset = AtlasDataset(atlas.header.name, name, requests, atlas.header.settings.get_label_column(site, side))
+        column = atlas.header.settings.get_label_column(site, side)
+        dataset = AtlasDataset(atlas.header.name, name, requests, column, key)
         return atlas, dataset, requests[0].spec.get_dataset(side)
 
-    def _authorize_summary(self, key: str, name: str) -> tuple[SummaryJob, AtlasDataset] | None:
-        """Return None while a run of the dataset lacks its result."""
+    def _authorize_summary(self, key: str, name: str) -> tuple[SummaryJob, PlainSummary] | None:
+        """Return the job and the release without its content, or None while a run of the dataset lacks its result."""
         atlas, dataset, digest = self._find_dataset(key, name)
         for run in atlas.group_dataset_runs(self._host.site)[name]:
-            if (record := self._host.ledger.read_record(run.run_id)) is None or not record.has_result:
+            record = self._host.ledger.read_record(run.run_id)
+            if record is None or not (record.has_result or record.tombstone):
                 return None
-        self._host.verifier.verify_signed(atlas.signed_header, require_current=True)
+        alignment = create_alignment_store(self._layout).read_file(key)
+        release = PlainSummary(dataset, EMPTY_CONTENT, alignment.digest if alignment else None)
+        self._origins.check_release(release)
         authorize_summary(self._host.registry, dataset)
-        return SummaryJob(name, digest, key), dataset
+        return SummaryJob(name, digest, key), release
 
-    async def _compute_summary(self, message: messages.ComputeAtlasSummary) -> PlainSummary | messages.ReleasePending:
+    async def _send_summary(self, message: messages.ComputeAtlasSummary, server: str) -> messages.SiteToServer:
+        outbox, pending = self._host.outbox, messages.ReleasePending(0.0)
         if (plan := await asyncio.to_thread(self._authorize_summary, message.key, message.dataset)) is None:
-            return messages.ReleasePending(0.0)
+            return outbox.authorize_control_message(pending)
+        job, release = plan
+        if message.is_confirmation:
+            await self._origins.confirm_atlas(release)
+            await self._origins.check_origin(release)
+            await asyncio.to_thread(authorize_summary, self._host.registry, release.dataset)
+            return outbox.authorize_control_message(messages.SummaryConfirmed(release.alignment_digest))
         # The summary is due together with the last labels, so a queue of its own would start a second worker.
-        if not isinstance(content := await self._jobs.poll_job(plan[0], QueueKey("labels")), ReleaseContent):
-            return messages.ReleasePending(0.0)
-        alignment = await asyncio.to_thread(create_alignment_store(self._layout).read_file, message.key)
-        return PlainSummary(plan[1], content, alignment.digest if alignment else None)
+        if not isinstance(content := await self._jobs.poll_job(job, QueueKey("labels")), ReleaseContent):
+            return outbox.authorize_control_message(pending)
+        return await outbox.authorize_message(release._replace(content=content), server)
 
-    def _authorize_populations(self, message: messages.ComputePopulations) -> tuple[PopulationJob, AtlasDataset]:
+    async def _send_populations(self, message: messages.ComputePopulations, server: str) -> messages.SiteToServer:
+        job, release = await asyncio.to_thread(self._authorize_populations, message)
+        record = await asyncio.to_thread(self._host.ledger.read_record, job.run_id)  # For the audit of a refusal.
+        poll = self._jobs.poll_job(job, QueueKey("populations", bool(job.query.features)))
+        return await self._host.outbox.authorize_message(await complete_release(release, poll), server, record)
+
+    def _authorize_populations(self, message: messages.ComputePopulations) -> tuple[PopulationJob, PlainPopulations]:
+        """Return the job, and the release without its content."""
         signer = self._host.verifier.verify_signed(message.signed_request, require_current=True)
         request = msgspec.msgpack.decode(message.signed_request.body, type=PopulationRequest)
         atlas, dataset, digest = self._find_dataset(request.key, request.dataset)
@@ -136,4 +140,6 @@ class AtlasSender:
             raise UnavailableError(f"dataset {dataset.name} was superseded after the site's backup")
         is_cell_column = self._host.registry.get_rules(dataset.requests[0]).is_cell_column(dataset.label_column)
         run_id = atlas.group_dataset_runs(self._host.site)[dataset.name][0].run_id
-        return PopulationJob(dataset.name, digest, request, run_id, query, is_cell_column), dataset
+        release = PLAIN_TABLES[query.table](dataset, EMPTY_CONTENT, request, message.signed_key, is_cell_column)
+        self._origins.check_release(release)
+        return PopulationJob(dataset.name, digest, request, run_id, query, is_cell_column), release

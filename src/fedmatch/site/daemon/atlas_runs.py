@@ -20,6 +20,7 @@ from fedmatch.errors import FedmatchError
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import messages
 from fedmatch.protocol.atlas import AtlasAlignment, AtlasRecord, AtlasRun
+from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunCommand, RunRecord, Signed
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.site.daemon.host import SiteHost
@@ -180,6 +181,8 @@ class AtlasRunner:
     async def _take_step(self, run: AtlasRun) -> messages.ReleaseRelayed | None:
         """Return the state of the labels that the site awaits from `run`, or None if it awaits none."""
         try:
+            if await asyncio.to_thread(self._host.ledger.read_record, run.run_id) is None:
+                await self._host.outbox.origins.parts.confirm_run(run.run_id)
             async with self._disk_lock:
                 record = await asyncio.to_thread(self._start_run, run)
                 signed_release = run.find_incoming_release(self._host.site)
@@ -189,6 +192,8 @@ class AtlasRunner:
                     return None if record.is_settled else _UNFINISHED
                 if await asyncio.to_thread(self._has_labels, record, signed_release):
                     return None
+        except RejectionError as error:
+            return messages.ReleaseRelayed("unavailable", f"site {self._host.site}: {error}")
         except (FedmatchError, OSError) as error:
             _LOGGER.error("cannot advance a run of an atlas: %s", error, extra={"run_id": run.run_id})
             cause = error if isinstance(error, SignatureError) else "a disk operation failed"

@@ -12,9 +12,9 @@ from fedmatch.protocol.atlas import PopulationRequest
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.protocol.versions import compute_digest
-from fedmatch.releases.interfaces import REFUSAL_CAUSES
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.governance.audit import DENIAL_KIND, AuditEntry
+from fedmatch.site.governance.message_rules import is_column_refusal
 from fedmatch.site.state.log_segments import AuditLineEntry
 from fedmatch.site.storage.segments import encode_line
 
@@ -56,7 +56,7 @@ class DenialAuditor:
         run_id, content = _describe_request(message)
         content["reason"] = rejection.reason
         digest = compute_digest(msgspec.json.encode([run_id, content]))
-        if digest in self._audited_digests or rejection.reason.endswith(REFUSAL_CAUSES):  # The egress audits those.
+        if digest in self._audited_digests or is_column_refusal(rejection):  # The egress audits those.
             return
         self._audited_digests[digest] = None
         if len(self._audited_digests) > _MAX_REMEMBERED_COUNT:

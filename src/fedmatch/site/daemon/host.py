@@ -5,7 +5,7 @@ The changes that a request makes are staged in a transaction, which one group co
 
 import asyncio
 import logging
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -25,6 +25,7 @@ from fedmatch.protocol.records import OutcomeStage, RunRecord, advance_outcome
 from fedmatch.replication.ledger import LedgerError
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.daemon.computation import RunModel
+from fedmatch.site.daemon.origins import get_parties_key
 from fedmatch.site.daemon.outbox import Outbox, get_arrays_key
 from fedmatch.site.daemon.permissions import Permissions
 from fedmatch.site.daemon.registry import DatasetRegistry
@@ -33,6 +34,7 @@ from fedmatch.site.daemon.run_checks import RunChecks, RunInputs
 from fedmatch.site.daemon.selection import SelectionResolver
 from fedmatch.site.daemon.site_state import SiteState, Transaction, await_all
 from fedmatch.site.governance.egress import get_step_output
+from fedmatch.site.governance.message_rules import is_column_refusal
 from fedmatch.site.state.log_segments import AdmissionEntry, CheckpointEntry
 from fedmatch.site.storage.replays import find_replay_obstacle
 from fedmatch.site.storage.runs import create_result
@@ -72,7 +74,9 @@ class SiteHost:
 
     def __post_init__(self) -> None:
         self.ledger, self.storage = self.state.records, self.state.files
-        self.checks = RunChecks(self.site, self.state, self.registry, self.verifier, self.selections)
+        self.checks = RunChecks(
+            self.site, self.state, self.registry, self.verifier, self.outbox.origins, self.selections
+        )
         self._loop = asyncio.get_running_loop()
         result_run_ids = self.ledger.list_result_run_ids()
         for run_id in sorted(self.storage.list_run_ids() - result_run_ids):
@@ -158,8 +162,13 @@ class SiteHost:
             self.verifier.verify_record(message.record, self.site)
             if await self._is_removal_refused(message.record):  # A reply would confirm the removal.
                 raise SignatureError("the certificate that has signed the run's removal is revoked")
-        reply = await self._run_procedure(context, transaction, participant.handle_message(message))
-        outgoing = await self.outbox.authorize_message(reply, server, record := participant.record, transaction)
+        try:
+            reply = await self._run_procedure(context, transaction, participant.handle_message(message))
+        except RejectionError as error:
+            if not is_column_refusal(rejection := messages.Rejected(error.kind, str(error))):
+                raise
+            return await self.outbox.authorize_message(rejection, server, participant.record)
+        outgoing = await self._authorize_reply(reply, server, record := participant.record, transaction)
         if isinstance(message, messages.Accept | messages.Finish) and self.state.may_have_ended(record.run_id):
             await self.state.call_disk(self.state.discard_files_of_ended_run, record.run_id)
         if isinstance(message, messages.Step | messages.Accept):
@@ -170,8 +179,20 @@ class SiteHost:
             await self._check_parties(record, None)
         return outgoing
 
+    async def _authorize_reply(
+        self, reply: messages.RunReply, server: str, record: RunRecord, transaction: Transaction
+    ) -> messages.SiteToServer:
+        try:
+            return await self.outbox.authorize_message(reply, server, record, transaction)
+        except RejectionError as error:
+            if not (isinstance(reply, messages.Opened) and reply.rejection):
+                raise
+            # The refusal of the filter may not leave, but the site still takes part in settling the outcome.
+            reply = replace(reply, rejection=messages.Rejected(error.kind, str(error)))
+        return await self.outbox.authorize_message(reply, server, record, transaction)
+
     async def _check_parties(self, record: RunRecord, serial_number: str | None) -> None:
-        await self.permissions.check(_get_parties_key(record), self.checks.check_parties, record)
+        await self.permissions.check(get_parties_key(record), self.outbox.origins.check_parties, record)
         if serial_number:
             await self.permissions.check(("partner", serial_number), self.checks.check_partner, serial_number)
 
@@ -222,7 +243,7 @@ class SiteHost:
     async def _check_request(self, transaction: Transaction, record: RunRecord) -> RunInputs:
         permitted = self.permissions.get_results()
         inputs = await self.state.call_in_thread(self.checks.check_request, record)
-        permitted[_get_parties_key(record)] = None  # The check has included these two.
+        permitted[get_parties_key(record)] = None  # The check has included these two.
         permitted[get_arrays_key(record)] = inputs.dataset.shared_metacell_count
         if inputs.needs_admission_mark:
             transaction.stage_entry(AdmissionEntry(record.run_id))
@@ -298,10 +319,6 @@ class SiteHost:
         self._update_replay(record)
 
 
-def _get_parties_key(record: RunRecord) -> Hashable:
-    return "parties", record.run_id, record.has_result
-
-
 def _get_decisions(record: RunRecord) -> tuple[object, ...]:
     return record.outcome_stage, record.outcome, record.additions
 
@@ -310,8 +327,9 @@ def _is_inconclusive(record: RunRecord, message: messages.Step | messages.Accept
     """The reply to the `Accept` of round 0 is the first message with latent scores."""
     if isinstance(message, messages.Accept) and message.position.round_index == 0:
         return "is_inconclusive" in message.report.metrics
-    commits = record.commits or (message.commits if isinstance(message, messages.Accept) else ())
-    return bool(commits) and "is_inconclusive" in commits[0].report.metrics
+    if isinstance(message, messages.Accept) and not record.commits:
+        record = replace(record, commits=message.commits)
+    return record.is_inconclusive
 
 
 def _needs_announcement(previous: RunRecord | None, record: RunRecord, site: str) -> bool:

@@ -116,7 +116,7 @@ class ServerLinks:
         self.links: dict[str, ServerLink] = {}
         self._layout, self._host, self._handle_request = layout, host, handle_request
         self._on_restrictions, self._on_disconnect, self._on_change = on_restrictions, on_disconnect, on_change
-        self._members = MembershipStore(layout.directory, layout.config)
+        self.members = MembershipStore(layout.directory, layout.config)
         self._is_membership_changed, self._has_opened_run = asyncio.Event(), asyncio.Event()
         self._needed_servers: set[str] = set()
         """The servers of the site's unfinished runs and replays.
@@ -130,7 +130,7 @@ class ServerLinks:
         """
         self._announced_run_ids: set[str] = set()
         restrictions = RestrictionTracker(layout, self._reload_catalog)
-        self.catch_up = CatchUp(layout, host.site, host.ledger.index, self._members, restrictions)
+        self.catch_up = CatchUp(layout, host.site, host.ledger.index, self.members, restrictions)
 
     def _reload_catalog(self) -> None:
         self._host.registry.reload_catalog()
@@ -154,7 +154,7 @@ class ServerLinks:
             tasks.create_task(self._probe_drivers())
             while True:
                 self._is_membership_changed.clear()
-                addresses = self._members.addresses
+                addresses = self.members.addresses
                 for name in dials.keys() - addresses.keys():
                     dials.pop(name).cancel()
                 for name in addresses.keys() - dials.keys():
@@ -162,11 +162,11 @@ class ServerLinks:
                 await self._is_membership_changed.wait()
                 self._offer_membership()
                 self._on_change()
-                tasks.create_task(store_membership(self._members))
+                tasks.create_task(store_membership(self.members))
 
     def _offer_membership(self) -> None:
         """A server that has missed the change sends no new status, which would start an exchange."""
-        membership = self._members.membership
+        membership = self.members.membership
         for link in self.links.values():
             if link.server_status.membership_version not in (None, membership.version):
                 self._notify_server(link, membership)
@@ -183,24 +183,24 @@ class ServerLinks:
                 for link in self.links.values():
                     link.assigned_run_ids &= run_ids
                 for name in (watched_servers - self._watched_servers) & self.links.keys():
-                    if self._members.placement.is_partitioned:  # Its next periodic pull can be 10 s away.
+                    if self.members.placement.is_partitioned:  # Its next periodic pull can be 10 s away.
                         self._notify_server(self.links[name], messages.RecordsChanged())
                 self._watched_servers = watched_servers
             await asyncio.sleep(_RUN_POLL_SECONDS)
 
     def _list_holders(self, *run_ids: str) -> set[str]:
-        return set[str]().union(*map(self._members.placement.get_holders, run_ids))
+        return set[str]().union(*map(self.members.placement.get_holders, run_ids))
 
     def _is_watched(self, link: ServerLink) -> bool:
         is_watched = bool(link.driven_run_ids or link.assigned_run_ids) or link.name in self._watched_servers
-        return is_watched or not self._members.placement.is_partitioned
+        return is_watched or not self.members.placement.is_partitioned
 
     def _is_needed(self, server: str) -> bool:
-        return server in self._needed_servers or not self._members.placement.is_partitioned
+        return server in self._needed_servers or not self.members.placement.is_partitioned
 
     def list_holder_links(self, run_id: str) -> list[ServerLink]:
         """Return the links to the run's servers, in the run's rendezvous order."""
-        holders = rank_servers(run_id, self._members.placement.get_holders(run_id))
+        holders = rank_servers(run_id, self.members.placement.get_holders(run_id))
         return [self.links[name] for name in holders if name in self.links]
 
     def restart_catch_up(self) -> None:
@@ -214,7 +214,7 @@ class ServerLinks:
 
     def announce_record(self, run_id: str, message: messages.RecordsChanged) -> None:
         """Send `message` to the servers that hold the run."""
-        holders = self._members.placement.get_holders(run_id)
+        holders = self.members.placement.get_holders(run_id)
         has_ended = message.record is not None and message.record.is_settled
         for link in filter(None, map(self.links.get, sorted(holders))):
             self._notify_server(link, message)
@@ -242,7 +242,7 @@ class ServerLinks:
             await self._has_opened_run.wait()
             await asyncio.sleep(interval_seconds := max(_PROBE_INTERVAL_SECONDS, len(links) / _MAX_PROBE_RATE))
             links = [link for link in self.links.values() if link.driven_run_ids]
-            if not (links and len(self._members.addresses) > 1):
+            if not (links and len(self.members.addresses) > 1):
                 self._has_opened_run.clear()
                 continue
             for link in links:
@@ -271,9 +271,9 @@ class ServerLinks:
 
     def report_status(self, status: messages.SiteStatus) -> None:
         """Send each server whatever has changed since it was last told."""
-        withdrawals, version = self._list_own_keys(), self._members.membership.version
+        withdrawals, version = self._list_own_keys(), self.members.membership.version
         progress = self._get_own_progress()
-        holders = {run_id: self._members.placement.get_holders(run_id) for run_id in status.missing_results}
+        holders = {run_id: self.members.placement.get_holders(run_id) for run_id in status.missing_results}
         for name, link in self.links.items():
             link_status = status
             if holders:
@@ -291,8 +291,8 @@ class ServerLinks:
         announced, now = link.announced_progress, time.monotonic()
         if progress == announced:
             return
-        if self._members.placement.is_partitioned and announced and announced.omit_sets() == progress.omit_sets():
-            node_counts = len(self._members.addresses), len(progress.known_sites)
+        if self.members.placement.is_partitioned and announced and announced.omit_sets() == progress.omit_sets():
+            node_counts = len(self.members.addresses), len(progress.known_sites)
             if now < link.announcement_time + get_announcement_seconds(*node_counts):
                 return
         link.announced_progress, link.announcement_time = progress, now
@@ -307,7 +307,7 @@ class ServerLinks:
             is_caught_up=catch_up.state.has_pulled_all_servers and catch_up.state.has_offered_records,
             has_withdrawals=catch_up.local_withdrawals is not None and catch_up.has_withdrawals,
             has_all_records=catch_up.state.has_offered_records,
-            membership_version=self._members.membership.version,
+            membership_version=self.members.membership.version,
             pulled_peers=catch_up.state.pulled_servers,
             known_sites=catch_up.state.known_sites,
             partners=catch_up.state.partners,
@@ -319,7 +319,7 @@ class ServerLinks:
         link.are_withdrawals_due.clear()
         keys, restrictions = self.catch_up.known_withdrawals, self.catch_up.restrictions.local_restrictions
         known_keys = keys | restrictions
-        version = self._members.membership.version
+        version = self.members.membership.version
         with suppress(FedmatchError, OSError):  # The erasure thread logs it.
             # A command may have had a further withdrawal confirmed by the server's previous process.
             keys |= await asyncio.to_thread(read_withdrawal_keys, self._layout)
@@ -345,14 +345,14 @@ class ServerLinks:
     async def _replicate_continuously(self, link: ServerLink) -> None:
         def finish_pull(page: messages.Page) -> None:
             version, is_complete = link.withdrawal_reply or (None, False)
-            if not link.connection.is_closed and version == self._members.membership.version:
+            if not link.connection.is_closed and version == self.members.membership.version:
                 self.catch_up.add_pull(link.name, page, is_complete)
             if self._get_progress(link) != link.announced_progress:
                 self._on_change()
 
         await self._exchange_withdrawals(link)
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(link.puller.pull_continuously(finish_pull, lambda: len(self._members.addresses)))
+            tasks.create_task(link.puller.pull_continuously(finish_pull, lambda: len(self.members.addresses)))
             while True:
                 await self._exchange_withdrawals(link)
 
@@ -398,12 +398,12 @@ class ServerLinks:
             link.driven_run_ids.discard(message.run_id)
 
     async def _update_status(self, link: ServerLink, status: messages.ServerStatus) -> None:
-        link.server_status, membership = status, self._members.membership
+        link.server_status, membership = status, self.members.membership
         self._on_change()
-        await exchange_membership(self._members, link.connection, status)
-        if self._members.membership is not membership:
+        await exchange_membership(self.members, link.connection, status)
+        if self.members.membership is not membership:
             self._is_membership_changed.set()
-        if link.stored_withdrawals is None and (status.membership_version or 0) <= self._members.membership.version:
+        if link.stored_withdrawals is None and (status.membership_version or 0) <= self.members.membership.version:
             link.are_withdrawals_due.set()
 
     async def _read_page(self, link: ServerLink, cursor: messages.Cursor) -> messages.Page:
@@ -411,9 +411,9 @@ class ServerLinks:
         link.announced_progress, link.announcement_time = progress, time.monotonic()
 
         def is_held(run_id: str) -> bool:
-            return link.name in self._members.placement.get_holders(run_id)
+            return link.name in self.members.placement.get_holders(run_id)
 
         page = await host.state.call_disk(host.ledger.read_page, cursor, host.site, is_held)
-        if progress.membership_version != self._members.membership.version:
+        if progress.membership_version != self.members.membership.version:
             progress = progress._replace(is_caught_up=False, has_all_records=False)
         return replace(page, **progress._asdict())

@@ -7,12 +7,17 @@ from pathlib import Path
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.releases import ReleaseRequest
-from fedmatch.site.daemon.permissions import Permissions
-from fedmatch.site.daemon.registry import DatasetRegistry
-from fedmatch.site.daemon.site_state import SiteState, Transaction
+from fedmatch.site.daemon.origins import OriginChecks, get_origin
+from fedmatch.site.daemon.site_state import Transaction
 from fedmatch.site.governance.audit import AuditEntry
-from fedmatch.site.governance.egress import Egress, OutgoingMessage, check_control_message, get_step_output
-from fedmatch.site.governance.message_rules import get_message_rule
+from fedmatch.site.governance.egress import (
+    Egress,
+    OutgoingMessage,
+    check_control_message,
+    get_rejection,
+    get_step_output,
+)
+from fedmatch.site.governance.message_rules import get_message_rule, is_column_refusal
 from fedmatch.site.state.log_segments import AuditLineEntry
 from fedmatch.site.storage.segments import encode_line
 
@@ -33,11 +38,10 @@ def get_arrays_key(record: RunRecord) -> Hashable:
 class Outbox:
     """Call it on the event loop, and send what it returns without waiting for anything else."""
 
-    def __init__(
-        self, directory: Path, site: str, registry: DatasetRegistry, state: SiteState, permissions: Permissions
-    ) -> None:
-        self._directory, self._site, self._registry = directory, site, registry
-        self._state, self._permissions = state, permissions
+    def __init__(self, directory: Path, origins: OriginChecks) -> None:
+        self.origins = origins
+        self._directory, self._site, self._registry = directory, origins.site, origins.registry
+        self._state, self._permissions = origins.state, origins.permissions
         self._checked_commit_count = -1
 
     def authorize_control_message(self, message: messages.SiteToServer) -> messages.SiteToServer:
@@ -57,6 +61,9 @@ class Outbox:
         transaction: Transaction | None = None,
     ) -> messages.SiteToServer:
         """Return `message` once its audit entry and the rest of `transaction` are durable, if it may leave then."""
+        if (origin := get_origin(message, record)) is not None:
+            await self.origins.confirm_atlas(origin)
+            await self.origins.check_origin(origin)
         entries, revision = _AuditEntries(), self._permissions.revision
         outgoing = await self._apply_egress(entries, message, server, record)
         with nullcontext(transaction) if transaction else self._state.open_transaction() as transaction:
@@ -68,13 +75,15 @@ class Outbox:
             self._permissions.refresh_inputs()
         if entries and self._permissions.revision != revision:
             await self._apply_egress(_AuditEntries(), message, server, record)
+        if origin is not None:
+            await self.origins.check_origin(origin)
         return outgoing
 
     async def _apply_egress(
         self, entries: _AuditEntries, message: OutgoingMessage, server: str, record: RunRecord | None
     ) -> messages.SiteToServer:
         egress, metacell_count = Egress(self._directory, self._site, self._registry, entries), None
-        if get_message_rule(message).audit_kind in _BLOCKING_KINDS:
+        if get_message_rule(message).audit_kind in _BLOCKING_KINDS or is_column_refusal(get_rejection(message)):
             return await self._state.call_in_thread(egress.authorize_message, message, server, record)
         if record is not None and get_step_output(message) is not None:
             metacell_count = await self._permissions.check(get_arrays_key(record), egress.authorize_arrays, record)

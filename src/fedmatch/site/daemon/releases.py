@@ -5,7 +5,7 @@ import logging
 import threading
 import time
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 import msgspec
@@ -22,8 +22,10 @@ from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest, decode_re
 from fedmatch.releases.kinds import KINDS, validate_content, validate_request
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.release_jobs import JobQueues, QueueKey
-from fedmatch.site.daemon.workers.jobs import JobResult, ReleaseJob
-from fedmatch.site.governance.message_rules import PlainRelease
+from fedmatch.site.daemon.workers.jobs import ReleaseJob
+from fedmatch.site.governance.atlas_releases import PlainPopulations
+from fedmatch.site.governance.egress import OutgoingMessage
+from fedmatch.site.governance.message_rules import PlainRefusal, PlainRelease, is_column_refusal
 from fedmatch.site.storage.deliveries import add_deliveries, get_last_received_at
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.releases import find_releases, list_release_digests, write_release
@@ -35,6 +37,20 @@ _WAIT_SECONDS = 5.0
 
 Each repetition costs the server four calls to the sites.
 """
+EMPTY_CONTENT = ReleaseContent(b"")
+
+
+async def complete_release(
+    release: PlainRelease | PlainPopulations, poll: Awaitable[ReleaseContent | messages.ReleasePending | None]
+) -> OutgoingMessage:
+    """Return `release` with the content of its job, or what replaces it. Raise any rejection that holds no data."""
+    try:
+        result = await poll
+    except RejectionError as error:
+        if not is_column_refusal(rejection := messages.Rejected(error.kind, str(error))):
+            raise
+        return PlainRefusal(rejection, release)
+    return release._replace(content=result) if isinstance(result, ReleaseContent) else messages.ReleasePending(0.0)
 
 
 class ReleaseHandler:
@@ -105,6 +121,7 @@ class ReleaseHandler:
         request, record = self._verify_request(signed_release, is_sender=True)
         allowed = self._host.outbox.check_release(request, record)
         verify_recipient_key(self._layout.directory, signed_key, self._get_partner(record), request.digest)
+        self._host.outbox.origins.check_release(PlainRelease(signed_release, signed_key, EMPTY_CONTENT))
         registry = self._host.registry
         info, rules = registry.find_registration(record.request).info, registry.get_rules(record.request)
         if (info.name, info.digest) in self._get_superseded_datasets():  # Its source may have outdated annotations.
@@ -119,19 +136,12 @@ class ReleaseHandler:
     async def _send_release(self, signed_release: Signed, signed_key: Signed, server: str) -> messages.SiteToServer:
         job, record = await asyncio.to_thread(self._authorize_request, signed_release, signed_key)
         kind = job.request.kind
-        result: JobResult | messages.ReleasePending
-        try:
-            result = await self._jobs.poll_job(job, QueueKey(kind, KINDS[kind].is_large(job.request)), _WAIT_SECONDS)
-        except RejectionError as error:  # The audit entry of a refusal needs the record.
-            result = messages.Rejected(error.kind, str(error))
-        assert result is not None
-        if isinstance(result, ReleaseContent):
-            await asyncio.to_thread(self._host.storage.renew_result, record.run_id, self._read_clock())
-        reply = (
-            PlainRelease(signed_release, signed_key, result, job.is_cell_column)
-            if isinstance(result, ReleaseContent)
-            else result
+        poll = self._jobs.poll_job(job, QueueKey(kind, KINDS[kind].is_large(job.request)), _WAIT_SECONDS)
+        reply = await complete_release(
+            PlainRelease(signed_release, signed_key, EMPTY_CONTENT, job.is_cell_column), poll
         )
+        if isinstance(reply, PlainRelease):
+            await asyncio.to_thread(self._host.storage.renew_result, record.run_id, self._read_clock())
         return await self._host.outbox.authorize_message(reply, server, record)
 
     async def _create_key(self, signed_release: Signed) -> messages.ReleaseKey:

@@ -5,12 +5,12 @@ from typing import NamedTuple
 
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.method.site.dataset import Selection
-from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.replication.verifier import RecordVerifier
+from fedmatch.site.daemon.origins import OriginChecks
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.selection import SelectionResolver
 from fedmatch.site.daemon.site_state import SiteState
@@ -29,6 +29,7 @@ class RunChecks:
     state: SiteState
     registry: DatasetRegistry
     verifier: RecordVerifier
+    origins: OriginChecks
     selections: SelectionResolver | None
 
     def check_request(self, record: RunRecord) -> RunInputs:
@@ -39,24 +40,12 @@ class RunChecks:
             raise RejectionError("unavailable", messages.describe_upgrade(f"site {self.site}"))
         if record.notice_text:
             raise RejectionError("failed", record.notice_text)
-        self.check_parties(record)
+        self.origins.check_parties(record)
         dataset = self.registry.authorize_run(record.request)
         is_new = record.is_new and not self.state.is_admitted(record.run_id)
         if is_new:
             self._admit_run(record)
         return RunInputs(dataset, self.get_selection(record), is_new)
-
-    def check_parties(self, record: RunRecord) -> None:
-        """Check that the steward has not removed the run, and that its researcher is not revoked."""
-        if self.state.files.is_removed(record.run_id):
-            self.state.files.delete_run_files(record.run_id)  # The steward's command misses a write that overlaps it.
-            raise RejectionError("failed", "the site's steward has removed the run")
-        if not record.has_result:  # A replay goes on: it restores a site's result from the same messages.
-            try:
-                self.verifier.verify_researcher(record)
-            except SignatureError as error:
-                has_started = record.commits or self.state.has_checkpoint(record.run_id)
-                raise RejectionError("failed" if has_started else "refused", str(error)) from error
 
     def check_partner(self, serial_number: str) -> None:
         if self.verifier.is_revoked(int(serial_number, 16)):

@@ -13,16 +13,20 @@ from msgspec.structs import replace
 from fedmatch.errors import FedmatchError, InputError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
+from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRecord
 from fedmatch.replication.ledger import LedgerError
 from fedmatch.replication.verifier import RecordVerifier
+from fedmatch.site.daemon.atlas_parts import PartTable
 from fedmatch.site.daemon.atlas_releases import AtlasSender
+from fedmatch.site.daemon.atlas_servers import fetch_parts
 from fedmatch.site.daemon.atlases import AtlasHandler
 from fedmatch.site.daemon.denials import DenialAuditor
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.links import ServerLink, ServerLinks
 from fedmatch.site.daemon.memory import free_erased_datasets
+from fedmatch.site.daemon.origins import OriginChecks
 from fedmatch.site.daemon.outbox import Outbox
 from fedmatch.site.daemon.permissions import Permissions, create_input_reader
 from fedmatch.site.daemon.registry import DatasetRegistry
@@ -67,13 +71,27 @@ class _Site:
         permissions = Permissions(create_input_reader(layout, registry), state.call_disk)
         self._jobs = jobs = JobQueues(layout.directory)
         self._workers = WorkerPool(layout, registry, thread_count)
-        self._host = SiteHost(
+        verifier = RecordVerifier(layout.directory)
+        self._parts = PartTable(
+            layout, site, verifier, state.disk_timer, lambda *read: fetch_parts(self._servers, *read)
+        )
+        origins = OriginChecks(
+            site,
+            state,
+            registry,
+            verifier,
+            permissions,
+            self._parts,
+            find_catch_up_rejection=lambda: self._catch_up.find_rejection(),
+            read_catalog=self._read_catalog,
+        )
+        self._host: SiteHost = SiteHost(
             site,
             state,
             registry,
             permissions,
-            Outbox(layout.directory, site, registry, state, permissions),
-            RecordVerifier(layout.directory),
+            Outbox(layout.directory, origins),
+            verifier,
             on_announcement=lambda *change: self._servers.announce_record(*change),
             create_model=self._workers.create_model,
             on_record_change=lambda run_id: self._atlases.note_record_change(run_id),
@@ -155,7 +173,7 @@ class _Site:
             slow_servers=tuple(name for name, link in links.items() if link.is_slow),
             configured_servers=tuple(server.name for server in config.servers),
             catch_up_reason=self._catch_up.describe_wait(),
-            atlas_digest=self._atlases.digest,
+            atlas_digest=self._parts.digest,
             worker_counts=self._workers.count_workers(),
         )
 
@@ -177,14 +195,16 @@ class _Site:
             # Taken first: a server's restrictions may forbid what the site's own files still publish.
             links = [link for link in self._links.values() if link.withdrawal_reply]
             may_publish = self._catch_up.may_publish_catalog()
-            current = self._restrict_catalog(await self._call_disk(self._host.registry.get_catalog))
+            current = await self._call_disk(self._read_catalog)
             max_version = max(catalog.version, self._catch_up.state.max_catalog_version, 1)
             if replace(current, version=catalog.version) != catalog:
                 self._has_unpublished_change = True
             if replace(current, version=max_version) != catalog:
                 catalog = replace(current, version=max(max_version + 1, int(1000 * time.time())))
             outdated_links = [link for link in links if may_publish and link.sent_catalog is not catalog]
-            await asyncio.gather(*(self._publish_catalog(link, catalog) for link in outdated_links))  # One flush.
+            # They share one flush.
+            if not all(await asyncio.gather(*(self._publish_catalog(link, catalog) for link in outdated_links))):
+                continue
             for link in links:
                 link.is_catalog_pending = False
             if links and all(link.sent_catalog is catalog for link in links):
@@ -195,6 +215,9 @@ class _Site:
             except OSError as error:
                 _LOGGER.error("cannot update the replays: %s", error)
             await _wait_for_change(self._are_files_changed)
+
+    def _read_catalog(self) -> messages.Catalog:
+        return self._restrict_catalog(self._host.registry.get_catalog())
 
     def _restrict_catalog(self, catalog: messages.Catalog) -> messages.Catalog:
         """Return `catalog` without what the site had stopped publishing after its backup."""
@@ -221,15 +244,19 @@ class _Site:
             write_replay_failures(self._layout.data_directory, rejections)
             self._written_replay_failures = rejections
 
-    async def _publish_catalog(self, link: ServerLink, catalog: messages.Catalog) -> None:
+    async def _publish_catalog(self, link: ServerLink, catalog: messages.Catalog) -> bool:
+        """Return False if `catalog` has become outdated before it could leave."""
         try:
             message = await self._host.outbox.authorize_message(catalog, link.name)
+        except RejectionError:
+            return False
         except (LedgerError, OSError) as error:
             _LOGGER.error("cannot publish the catalog, because the audit log is not writable: %s", error)
             link.is_catalog_outdated = self._has_unpublished_change
         else:
             link.sent_catalog, link.is_catalog_outdated = catalog, False
             link.connection.notify(message)
+        return True
 
     async def _handle_message(self, link: ServerLink, message: messages.ServerToSite) -> messages.SiteToServer | None:
         reply = await self._answer_message(link, message)

@@ -27,6 +27,8 @@ class AtlasDataset(NamedTuple):
     """The requests of the dataset's runs."""
     label_column: str
     """Empty if the site sends no labels."""
+    key: str = ""
+    """The version's key. Empty in a dry run."""
 
 
 class PlainSummary(NamedTuple):

@@ -33,7 +33,9 @@ class AtlasSummary(msgspec.Struct, frozen=True):
     """By dataset and key of policy.toml, what the atlas needs and the policy does not allow: names, or `true`."""
 
 
-def _list_missing_entries(policy: Policy, site: str, atlas: AtlasRecord, run: AtlasRun) -> dict[str, list[str]]:
+def _list_missing_entries(
+    policy: Policy, site: str, atlas: AtlasRecord, run: AtlasRun, is_inconclusive: bool
+) -> dict[str, list[str]]:
     request = run.request
     dataset = request.get_dataset_name(side := request.get_side(site))
     rules, column = policy.get_rules(dataset), atlas.header.settings.get_label_column(site, side)
@@ -45,7 +47,8 @@ def _list_missing_entries(policy: Policy, site: str, atlas: AtlasRecord, run: At
     }
     missing = {key: [name] for key, (allowed, name) in needs.items() if name and not is_allowed(allowed, name)}
     if atlas.header.settings.has_embedding:
-        missing |= {key: ["true"] for key in ("atlas_embedding", "atlas_populations") if not getattr(rules, key)}
+        keys = "atlas_embedding", "atlas_populations", *["accept_inconclusive"] * is_inconclusive
+        missing |= {key: ["true"] for key in keys if not getattr(rules, key)}
     return missing | {"linkable_features": rules.list_forbidden_features(request, site)}
 
 
@@ -76,7 +79,9 @@ def _summarize_part(
         progress.append(get_run_progress(run, record) if record else RunProgress())
         if atlas.actions:
             continue
-        for key, names in _list_missing_entries(policy, site, atlas, run).items():
+        for key, names in _list_missing_entries(
+            policy, site, atlas, run, bool(record and record.is_inconclusive)
+        ).items():
             if names:
                 entries = missing.setdefault(run.request.get_dataset_name(run.request.get_side(site)), {})
                 entries[key] = sorted({*entries.get(key, ()), *names})

@@ -16,23 +16,23 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest, decode_release_request
 from fedmatch.protocol.versions import compute_digest
-from fedmatch.releases.interfaces import REFUSAL_CAUSES
 from fedmatch.releases.kinds import KINDS, validate_content
 from fedmatch.site.governance.atlas_releases import (
     PlainPopulations,
     PlainSummary,
+    authorize_populations,
     check_populations,
     check_summary,
     get_table,
 )
 from fedmatch.site.governance.audit import AuditEntry
-from fedmatch.site.governance.message_rules import PlainRelease, get_message_rule
+from fedmatch.site.governance.message_rules import PlainRefusal, PlainRelease, get_message_rule, is_column_refusal
 from fedmatch.site.governance.policy import RunAuthority
 
 _SENT_BYTES = Counter("fedmatch_released_bytes", "Bytes that have left this site, by kind.", ["kind"])
 
 
-OutgoingMessage = messages.SiteToServer | PlainRelease | PlainSummary | PlainPopulations
+OutgoingMessage = messages.SiteToServer | PlainRelease | PlainRefusal | PlainSummary | PlainPopulations
 
 
 def get_step_output(message: OutgoingMessage) -> messages.StepOutput | None:
@@ -40,10 +40,16 @@ def get_step_output(message: OutgoingMessage) -> messages.StepOutput | None:
     return message if isinstance(message, messages.StepOutput) else getattr(message, "next_output", None)
 
 
+def get_rejection(message: OutgoingMessage) -> messages.Rejected | None:
+    """Return the rejection that `message` is or carries."""
+    return message if isinstance(message, messages.Rejected) else getattr(message, "rejection", None)
+
+
 def check_control_message(message: messages.SiteToServer) -> None:
     """Raise `TypeError` unless `message` may leave without a check of the policy and without an audit entry."""
     rule = get_message_rule(message)
-    if not (rule.may_leave and (rule.audit_kind is None or isinstance(message, messages.Rejected))):
+    is_plain_rejection = isinstance(message, messages.Rejected) and not is_column_refusal(message)
+    if not (rule.may_leave and (rule.audit_kind is None or is_plain_rejection)):
         raise TypeError(f"{type(message).__name__} cannot leave a site as a control message")
 
 
@@ -81,6 +87,7 @@ class Egress:
                 outgoing = self._encrypt_release(outgoing, server, record)
             case "refusal":
                 self._audit_refusal(outgoing, server, record)
+                outgoing = get_rejection(outgoing)
             case "catalog":
                 content = {dataset.name: dataset.digest for dataset in outgoing.datasets}
                 self._append_entry("catalog", msgspec.msgpack.encode(outgoing), content, server, "researchers")
@@ -168,14 +175,18 @@ class Egress:
         data = msgspec.msgpack.encode(content)
         self._append_entry(kind, data, origin | arrays, server, recipient, researcher=researcher, names=names)
 
-    def _audit_refusal(
-        self, message: messages.Rejected | messages.Opened, server: str, record: RunRecord | None
-    ) -> None:
-        """Of all rejections, only the refusal of a column depends on a dataset's cells."""
-        rejection = message.rejection if isinstance(message, messages.Opened) else message
-        if record is None or rejection is None or not (reason := rejection.reason).endswith(REFUSAL_CAUSES):
+    def _audit_refusal(self, message: OutgoingMessage, server: str, record: RunRecord | None) -> None:
+        if (rejection := get_rejection(message)) is None or not is_column_refusal(rejection):
             return
-        request = record.request
+        if record is None:
+            raise ValueError("the refusal of a column needs the record of a run")
+        if not isinstance(message, PlainRefusal):
+            self.authorize_arrays(record)  # The column is that of the run's filter.
+        elif isinstance(release := message.release, PlainRelease):
+            self.authorize_release(decode_release_request(release.signed_release), record)
+        else:
+            authorize_populations(self._registry, release.dataset, release.request)
+        request, reason = record.request, rejection.reason
         content = {"reason": reason, "partner": request.get_partner(self._site)}
         if cell_filter := request.spec.get_filter(request.get_side(self._site)):
             content["filter"] = repr(str(cell_filter))

@@ -5,6 +5,7 @@ from typing import Literal, NamedTuple
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import Signed
 from fedmatch.protocol.releases import ReleaseContent
+from fedmatch.releases.interfaces import REFUSAL_CAUSES
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.governance.atlas_releases import PlainMetacells, PlainPopulations, PlainProfiles, PlainSummary
 
@@ -22,6 +23,19 @@ class PlainRelease(NamedTuple):
     """Whether `content` was computed under the policy's declaration that its column describes cells."""
 
 
+class PlainRefusal(NamedTuple):
+    """The refusal of a column, which depends on the cells. It passes the checks of the release that it replaces."""
+
+    rejection: messages.Rejected
+    release: PlainRelease | PlainPopulations
+    """Its content is empty."""
+
+
+def is_column_refusal(rejection: messages.Rejected | None) -> bool:
+    """Of all rejections, only the refusal of a column depends on a dataset's cells."""
+    return rejection is not None and rejection.reason.endswith(REFUSAL_CAUSES)
+
+
 class MessageRule(NamedTuple):
     may_leave: bool
     """Whether the egress function accepts the type."""
@@ -36,8 +50,9 @@ class MessageRule(NamedTuple):
 _PARTY_KEYS = ("datasets", "researchers", "partners")
 _FLOOR_KEYS = ("min_metacell_size", "min_metacell_donors")
 _LABEL_KEYS = KINDS["labels"].POLICY_KEYS
-_RELEASE_KEYS = tuple(key for kind in KINDS.values() for key in kind.POLICY_KEYS)
-_MAP_KEYS = (*_PARTY_KEYS, *_FLOOR_KEYS, *_LABEL_KEYS, "atlas_populations", "released_genes", "linkable_features")
+_RELEASE_KEYS = tuple(dict.fromkeys(key for kind in KINDS.values() for key in kind.POLICY_KEYS))
+_SCORE_KEYS = (*_PARTY_KEYS, *_FLOOR_KEYS, "accept_inconclusive")
+_MAP_KEYS = (*_SCORE_KEYS, *_LABEL_KEYS, "atlas_populations", "released_genes", "linkable_features")
 _ARRAYS = MessageRule(True, "arrays", (*_PARTY_KEYS, *_FLOOR_KEYS, "linkable_features"))
 _REFUSAL = MessageRule(True, "refusal")
 _CONTROL = MessageRule(True)
@@ -64,6 +79,7 @@ MESSAGE_RULES: dict[type, MessageRule] = {
     messages.ComputeRelease: _DATA_REQUEST,
     messages.ReleasePending: _CONTROL,
     PlainRelease: MessageRule(True, "release", (*_PARTY_KEYS, *_FLOOR_KEYS, *_RELEASE_KEYS)),
+    PlainRefusal: _REFUSAL,
     messages.Release: _REQUEST,
     messages.ReleaseStored: _CONTROL,
     # Atlases.
@@ -71,6 +87,8 @@ MESSAGE_RULES: dict[type, MessageRule] = {
     messages.AtlasDigests: _CONTROL,
     messages.MergeAtlas: _REQUEST,
     messages.AtlasMerged: _CONTROL,
+    messages.GetAtlasParts: _CONTROL,
+    messages.AtlasParts: _REQUEST,
     messages.GetAtlasProgress: _REQUEST,
     messages.AtlasReport: _CONTROL,
     messages.RelayRelease: _CONTROL,
@@ -78,8 +96,9 @@ MESSAGE_RULES: dict[type, MessageRule] = {
     messages.RequestAlignment: _CONTROL,
     messages.AlignmentReply: _REQUEST,
     messages.ComputeAtlasSummary: _DATA_REQUEST,
-    PlainSummary: MessageRule(True, "alignment", (*_PARTY_KEYS, *_FLOOR_KEYS, "atlas_embedding")),
+    PlainSummary: MessageRule(True, "alignment", (*_SCORE_KEYS, "atlas_embedding")),
     messages.AtlasSummary: _REQUEST,
+    messages.SummaryConfirmed: _CONTROL,
     messages.ComputePopulations: _DATA_REQUEST,
     PlainPopulations: MessageRule(True, "populations", _MAP_KEYS),
     PlainProfiles: MessageRule(True, "populations", (*_MAP_KEYS, "atlas_profiles")),

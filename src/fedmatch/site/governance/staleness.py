@@ -1,12 +1,11 @@
 """Keeps a site's commands from using directories that may lack later erasures and corrections.
 
-A volume snapshot looks like an intact disk, so the commands also ask the servers. Only one that reads a result needs
-their answer: what the others write stays at the site until it serves, and so has caught up.
+A volume snapshot looks like an intact disk, so the commands also ask the servers. Only an export needs their answer
+(see `export_gate.py`): what the others write stays at the site until it serves, and so has caught up.
 """
 
-from collections.abc import Set
-from contextlib import closing, suppress
-from typing import TypeVar
+from collections.abc import Sequence
+from contextlib import closing
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.signatures import read_identity
@@ -26,13 +25,10 @@ from fedmatch.site.storage.generations import store_reported_generations
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.storage.continuity import has_valid_ctime_marker
-from fedmatch.storage.files import LOCK_FILE_NAME
-from fedmatch.transport.membership import MembershipStore
 from fedmatch.transport.servers import ServerPool
 
 _TIMEOUT_SECONDS = 2.0
 _KEY_REQUEST = messages.Withdrawals()
-_Reply = TypeVar("_Reply")
 
 
 def _create_error(finding: str) -> UnavailableError:
@@ -42,42 +38,19 @@ def _create_error(finding: str) -> UnavailableError:
     )
 
 
-def _ask_holders(
-    layout: SiteLayout, key: str | None, request: messages.Message, reply_type: type[_Reply], path: str
-) -> dict[str, _Reply]:
-    """Return the replies of the servers that hold the run `key`, or the site's withdrawals if it is None."""
+def _ask_holders(layout: SiteLayout) -> dict[str, messages.Withdrawals]:
+    """Return the replies of the servers that hold the site's withdrawals."""
     try:
-        servers, key = ServerPool(layout.directory), key or get_site_key(read_identity(layout.directory).name)
+        servers, key = ServerPool(layout.directory), get_site_key(read_identity(layout.directory).name)
     except InputError:  # The site has no servers or no credentials.
         return {}
-    return servers.broadcast_to_holders(key, request, reply_type, path, _TIMEOUT_SECONDS)
-
-
-def _ask_for_keys(layout: SiteLayout) -> dict[str, messages.Withdrawals]:
-    return _ask_holders(layout, None, _KEY_REQUEST, messages.Withdrawals, messages.WITHDRAWALS_PATH)
-
-
-def _check_enough_servers(layout: SiteLayout, names: Set[str]) -> None:
-    """Raise `UnavailableError` unless one of the servers `names` holds each confirmed erasure."""
-    if not layout.config.servers or has_valid_ctime_marker(layout.directory):  # That is the steward's confirmation.
-        return
-    placement = MembershipStore(layout.directory, layout.config).placement
-    # The nodes of a local cluster share one directory, so its snapshot reverts the servers too.
-    if all((layout.directory.resolve().parent / name / LOCK_FILE_NAME).exists() for name in placement.live_servers):
-        return
-    with suppress(InputError):
-        groups = placement.get_groups(get_site_key(read_identity(layout.directory).name))
-        if all(intersects_majorities(names, group) for group in groups):
-            return
-    raise UnavailableError(
-        "too few servers have answered to rule out that this directory is a snapshot from before a withdrawal or a "
-        "removal; repeat this when they answer, or pass --offline (in Python, offline=True) if it is the current one"
-    )
+    path = messages.WITHDRAWALS_PATH
+    return servers.broadcast_to_holders(key, _KEY_REQUEST, messages.Withdrawals, path, _TIMEOUT_SECONDS)
 
 
 def fetch_withdrawal_keys(layout: SiteLayout) -> set[WithdrawalKey]:
     """Return those of the servers that answer."""
-    return {key for reply in _ask_for_keys(layout).values() for key in reply.keys}
+    return {key for reply in _ask_holders(layout).values() for key in reply.keys}
 
 
 def _check_withdrawals(layout: SiteLayout, keys: set[WithdrawalKey]) -> None:
@@ -88,13 +61,14 @@ def _check_withdrawals(layout: SiteLayout, keys: set[WithdrawalKey]) -> None:
             raise _create_error("it lacks a withdrawal")
 
 
-def _check_keys(layout: SiteLayout, run_id: str | None, replies: list[messages.Withdrawals]) -> None:
+def check_keys(layout: SiteLayout, run_ids: Sequence[str], replies: list[messages.Withdrawals]) -> None:
     _check_withdrawals(layout, {key for reply in replies for key in reply.keys})
-    if run_id and any(RunRemoval(run_id) in reply.restrictions for reply in replies):
-        raise InputError(f"run {run_id} has been removed")
+    for run_id in run_ids:
+        if any(RunRemoval(run_id) in reply.restrictions for reply in replies):
+            raise InputError(f"run {run_id} has been removed")
 
 
-def _check_record(layout: SiteLayout, run_id: str, copies: list[RunRecord]) -> None:
+def check_record(layout: SiteLayout, run_id: str, copies: list[RunRecord]) -> None:
     # The site stores a delivery before a server can, so its own record is read last.
     if not copies or (record := read_site_record(layout, run_id)) is None:
         return
@@ -122,20 +96,20 @@ def _is_run_confirmed(layout: SiteLayout, run_id: str) -> bool:
     if not (copies := servers.broadcast_to_holders(run_id, request, RunRecord, messages.RECORD_PATH)):
         return False
     replies = servers.broadcast_to_holders(key, _KEY_REQUEST, messages.Withdrawals, messages.WITHDRAWALS_PATH)
-    _check_keys(layout, run_id, list(replies.values()))
-    _check_record(layout, run_id, list(copies.values()))
+    check_keys(layout, [run_id], list(replies.values()))
+    check_record(layout, run_id, list(copies.values()))
     complete_servers = {server for server, reply in replies.items() if reply.is_complete}
     return all(intersects_majorities(complete_servers, group) for group in servers.members.placement.get_groups(key))
 
 
 def fetch_generations(layout: SiteLayout) -> list[messages.Withdrawals]:
     """Store the generations that the servers hold, so that a new one exceeds them. Return their replies."""
-    replies = list(_ask_for_keys(layout).values())
+    replies = list(_ask_holders(layout).values())
     store_reported_generations(layout, (item for reply in replies for item in reply.restrictions))
     return replies
 
 
-def _check_not_restored(layout: SiteLayout, run_id: str | None) -> None:
+def check_not_restored(layout: SiteLayout, run_id: str | None) -> None:
     # The restored state ends only with all servers.
     if is_restored(layout) and not (
         has_regained_tombstones(layout) and (run_id is None or _is_run_confirmed(layout, run_id))
@@ -145,18 +119,5 @@ def _check_not_restored(layout: SiteLayout, run_id: str | None) -> None:
 
 def check_site_is_current(layout: SiteLayout) -> None:
     """Before a preparation: raise `UnavailableError` if the site is known to lack a withdrawal."""
-    _check_not_restored(layout, None)
-    _check_keys(layout, None, fetch_generations(layout))
-
-
-def check_result_is_current(layout: SiteLayout, run_id: str, *, is_offline: bool = False) -> None:
-    """Raise an error if the site lacks a withdrawal, or a removal or a release of `run_id`.
-
-    Unless `is_offline`, it is also an error if too few servers answer.
-    """
-    _check_not_restored(layout, run_id)
-    _check_keys(layout, run_id, list((replies := _ask_for_keys(layout)).values()))
-    copies = _ask_holders(layout, run_id, api.GetRecord(run_id), RunRecord, messages.RECORD_PATH)
-    _check_record(layout, run_id, list(copies.values()))
-    if not is_offline:
-        _check_enough_servers(layout, replies.keys())
+    check_not_restored(layout, None)
+    check_keys(layout, (), fetch_generations(layout))

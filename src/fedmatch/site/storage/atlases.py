@@ -1,6 +1,6 @@
 """A site's parts of atlases and their alignments: one mirrored file of each kind for each version, named by its key."""
 
-from fedmatch.protocol.atlas import AtlasAlignment, AtlasRecord
+from fedmatch.protocol.atlas import AtlasAlignment, AtlasRecord, get_decisions
 from fedmatch.site.state import kinds
 from fedmatch.site.state.blobs import MirroredStore, create_content_store
 from fedmatch.site.storage.layout import SiteLayout
@@ -15,8 +15,12 @@ def create_alignment_store(layout: SiteLayout) -> MirroredStore[AtlasAlignment]:
     return create_content_store(layout, kinds.ALIGNMENTS, AtlasAlignment)
 
 
-def list_atlas_parts(layout: SiteLayout, pattern: str | None = None) -> list[AtlasRecord]:
-    """Return the intact parts whose key matches the glob `pattern` and that are not removed, in the order of keys."""
+def read_atlas_parts(layout: SiteLayout, pattern: str | None = None) -> list[AtlasRecord]:
+    """Return the intact parts whose key matches the glob `pattern`, in the order of keys."""
     store = create_atlas_store(layout)
-    parts = filter(None, map(store.read_file, store.list_names(pattern)))
-    return [part for part in parts if "remove" not in part.actions]
+    return list(filter(None, map(store.read_file, store.list_names(pattern))))
+
+
+def list_atlas_parts(layout: SiteLayout, pattern: str | None = None) -> list[AtlasRecord]:
+    """Like `read_atlas_parts`, without the removed ones."""
+    return [part for part in read_atlas_parts(layout, pattern) if "remove" not in get_decisions(part).actions]
