@@ -101,18 +101,23 @@ def link_donors(
 
 def assign_column(layout: "SiteLayout", name: str, donor_column: str, declaration: "Declaration") -> None:
     from fedmatch.site.commands.donors import assign_donors
+    from fedmatch.site.migration.partitions import assign_versions
+    from fedmatch.site.storage.catalog import find_registration
 
     notes: list[str] = []
-    with show_progress() as report_progress:
-        assign_donors(
-            layout,
-            name,
-            donor_column,
-            declaration,
-            thread_count=count_cores(),
-            report_progress=report_progress,
-            report_note=notes.append,
-        )
+    if find_registration(layout, name).options.donor_column == donor_column:
+        notes = assign_versions(layout, count_cores())  # Only an earlier version can lack them.
+    else:
+        with show_progress() as report_progress:
+            assign_donors(
+                layout,
+                name,
+                donor_column,
+                declaration,
+                thread_count=count_cores(),
+                report_progress=report_progress,
+                report_note=notes.append,
+            )
     print(f"Dataset {name} now has the donors of its column {donor_column!r}.", *notes, sep="\n")
     apply_declarations(layout)
 

@@ -17,7 +17,7 @@ from fedmatch.cli.options import (
 )
 from fedmatch.cli.progress import show_progress, warn_if_stalled
 from fedmatch.cli.successors import apply_declarations
-from fedmatch.errors import InputError, PolicyError
+from fedmatch.errors import FedmatchError, InputError, PolicyError
 from fedmatch.protocol.spec import Side
 from fedmatch.system import count_cores
 
@@ -161,19 +161,25 @@ def prepare_file(
     )
     declaration, notes = donors.create_declaration(cohort, map_path, reassigns_donors, unrelated_names), list[str]()
     layout.record_mount_points()
-    with show_progress() as report_progress, source_options.draft_panel_on_error(source):
-        registration = (add_batch if is_addition else register_dataset)(
-            layout,
-            name,
-            str(path),
-            options,
-            thread_count=thread_count or count_cores(),
-            report_progress=report_progress,
-            sheet_path=str(sheet_path.absolute()) if sheet_path else None,
-            dropped_columns=dropped_columns or (),
-            declaration=declaration,
-            report_note=notes.append,
-        )
+    try:
+        with show_progress() as report_progress, source_options.draft_panel_on_error(source):
+            registration = (add_batch if is_addition else register_dataset)(
+                layout,
+                name,
+                str(path),
+                options,
+                thread_count=thread_count or count_cores(),
+                report_progress=report_progress,
+                sheet_path=str(sheet_path.absolute()) if sheet_path else None,
+                dropped_columns=dropped_columns or (),
+                declaration=declaration,
+                report_note=notes.append,
+            )
+    except FedmatchError:
+        if reassigns_donors and read_registry(layout).generation > registry.generation:
+            print(*notes, "The source is refused, but its correction of the ids is in effect.", sep="\n")
+            apply_declarations(layout)
+        raise
     info = registration.info
     for note in notes:
         print(note)

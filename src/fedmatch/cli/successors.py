@@ -81,8 +81,10 @@ def apply_declarations(layout: "SiteLayout") -> None:
     """Erase the cells that now belong to withdrawn persons, and replace the datasets whose persons have changed."""
     from fedmatch.site.donors.registry import read_registry
     from fedmatch.site.governance.erasure import complete_erasures
+    from fedmatch.site.migration.partitions import align_versions
     from fedmatch.site.storage.catalog import list_registrations
 
+    align_versions(layout, count_cores())
     registry = read_registry(layout)
     if keys := {(item.dataset_name, item.digest) for item in registry.dataset_withdrawals}:
         complete_erasures(layout)

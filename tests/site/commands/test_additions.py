@@ -1,9 +1,14 @@
 """`site prepare --add`."""
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from fedmatch.datasets.sources.base import Exclusion
 from fedmatch.errors import InputError, NotFoundError
+from fedmatch.site.commands.declarations import list_exclusions
 from fedmatch.site.storage.catalog import get_registration_path
+from fedmatch.site.storage.source_check import detach_source
 from tests.site.commands.steward import NAME, create_cells
 
 
@@ -71,7 +76,7 @@ def test_each_batch_takes_over_its_own_edits(steward, first):
         cells.obs["type"] = "new " + cells.obs["type"].astype(str)
     paths = steward.write_source(first), steward.write_source(second, "second.h5ad")
     steward.prepare_files(paths[0], metacell_count=25)
-    with pytest.raises(InputError, match=r"second\.h5ad has changed.*site prepare --add"):
+    with pytest.raises(InputError, match=r"second\.h5ad has changed.*site prepare`, without --add"):
         steward.read_labels()
     assert steward.add_files(paths[1], value_scale="counts").info.digest == digest
     steward.assert_stored_cells(first, index=0)
@@ -81,8 +86,11 @@ def test_each_batch_takes_over_its_own_edits(steward, first):
 
 def test_new_donors_in_an_overwritten_file_replace_nobody(steward, first):
     batches = [first, create_cells(4, 3), create_cells(7, 3)]
-    for cells in batches[1:]:
-        steward.add_files(steward.write_source(cells, "monthly.h5ad"), value_scale="counts")
+    steward.add_files(path := steward.write_source(batches[1], "monthly.h5ad"), value_scale="counts")
+    with pytest.raises(InputError, match=f"another batch.*detach-source {NAME}"):
+        steward.add_files(steward.write_source(batches[2], path.name), value_scale="counts")
+    detach_source(steward.layout, NAME)
+    steward.add_files(path, value_scale="counts")
     steward.assert_stored_cells(*batches)
     assert steward.read_labels(1) and steward.read_labels(2)
 
@@ -103,6 +111,84 @@ def test_catalog_lists_the_features_no_more_often_for_further_batches(steward, f
     expected = path.read_text().count("FEATURE3")
     for first_donor in (4, 7):
         version = steward.add_files(
-            steward.write_source(create_cells(first_donor, 3), "next.h5ad"), value_scale="counts"
+            steward.write_source(create_cells(first_donor, 3), f"from{first_donor}.h5ad"), value_scale="counts"
         )
     assert path.read_text().count("FEATURE3") == expected and "FEATURE3" in version.manifest.feature_names
+
+
+def add_consent(cells, refusing_donor=None):
+    cells.obs["consent"] = np.where(cells.obs["donor"] == refusing_donor, "no", "yes")
+    return cells
+
+
+def test_exclusion_outlasts_a_batch_without_its_value_and_one_with_other_options(steward, capsys):
+    batches = [
+        add_consent(create_cells(0, 4), "P3"),
+        add_consent(create_cells(4, 3)),
+        add_consent(create_cells(7, 5), "P7"),
+    ]
+    steward.prepare_files(steward.write_source(batches[0]), exclusions=["consent=no"], drop_features=["FEATURE3"])
+    steward.add_files(steward.write_source(batches[1], "second.h5ad"), value_scale="counts")
+    steward.add_files(steward.write_source(batches[2], "third.h5ad"), value_scale="counts", exclusions=["donor=P8"])
+    assert "Left out 200 cell(s) by --exclude consent=no --exclude donor=P8." in capsys.readouterr().out
+    expected = ["P0", "P1", "P2", "P4", "P5", "P6", "P10", "P11", "P9"]
+    assert [item.donor for item in steward.get_version().manifest.partitions] == expected
+    for name in ("third.h5ad", "first.h5ad"):
+        assert [item.donor for item in steward.prepare_files(steward.directory / name).manifest.partitions] == expected
+
+
+def test_batch_without_the_column_of_an_exclusion_is_refused(steward):
+    steward.prepare_files(steward.write_source(add_consent(create_cells(), "P3")), exclusions=["consent=no"])
+    with pytest.raises(InputError, match="no annotation column 'consent'"):
+        steward.add_files(steward.write_source(create_cells(4, 3), "second.h5ad"), value_scale="counts")
+
+
+def test_exclusions_of_a_catalog_without_that_field_are_those_of_its_imports(steward):
+    steward.prepare_files(steward.write_source(add_consent(create_cells(), "P3")), exclusions=["consent=no"])
+    version = steward.add_files(
+        steward.write_source(add_consent(create_cells(4, 3)), "second.h5ad"), value_scale="counts"
+    )
+    first, second = version.manifest.batches
+    options = replace(second.origin.options, exclusions=(Exclusion("donor", ("P0", "P11")),))
+    batches = first, replace(second, origin=replace(second.origin, options=options))
+    version = replace(version, manifest=replace(version.manifest, batches=batches, exclusions=()), predecessors=())
+    assert list_exclusions(version) == (Exclusion("consent", ("no",)), Exclusion("donor", ("P11",)))
+
+
+def test_grown_file_replaces_its_batch_only_without_add(steward, first):
+    path = steward.write_source(grown := create_cells(0, 7))
+    for options in ({}, {"exclusions": ["donor=P0,P1,P2,P3"]}):
+        with pytest.raises(InputError, match="omit --add"):
+            steward.add_files(path, value_scale="counts", **options)
+    steward.prepare_files(path, metacell_count=25)
+    steward.assert_stored_cells(grown)
+
+
+def test_batch_with_another_measurement_is_refused(steward):
+    for name, first_donor, suffix in (("first", 0, ": Cell: Mean"), ("second", 4, ": Nucleus: Sum")):
+        cells = create_cells(first_donor)
+        table = cells.to_df().iloc[:, :6].set_axis(["CD3", "CD4", "CD8", "CD20", "CD45", "CD68"], axis=1)
+        table.add_suffix(suffix).join(cells.obs).rename_axis("cell").to_csv(steward.directory / f"{name}.csv")
+    steward.prepare_files(steward.directory / "first.csv")
+    with pytest.raises(InputError, match=r"different measurements of 'CD3'.*'nucleus'"):
+        steward.add_files(steward.directory / "second.csv", value_scale="counts")
+
+
+def test_one_donor_cannot_be_exchanged_for_another(steward, first):
+    with pytest.raises(InputError, match=r"1 donor.*floor is 3"):
+        steward.prepare_files(steward.write_source(create_cells(1, 4)), metacell_count=25)
+
+
+def test_lost_batches_whose_sources_have_moved_are_prepared_one_after_the_other(steward, first):
+    steward.add_files(steward.write_source(second := create_cells(4, 3), "second.h5ad"), value_scale="counts")
+    paths = [
+        (steward.directory / name).rename(steward.directory / f"moved-{name}") for name in ("first.h5ad", "second.h5ad")
+    ]
+    for path in [path for root in steward.layout.cell_roots for path in root.glob("*/*.values")]:
+        path.unlink()
+    with pytest.raises(InputError, match="another batch needs its cells first"):
+        steward.prepare_files(paths[0], metacell_count=25)
+    for path in paths[::-1]:
+        version = steward.prepare_files(path, metacell_count=25)
+    steward.assert_stored_cells(first, second)
+    assert [item.path for item in version.list_origins()] == list(map(str, paths))

@@ -7,8 +7,10 @@ import numpy as np
 import pytest
 
 from fedmatch.cli.site import detach_dataset_source
+from fedmatch.cli.withdraw import withdraw_site_donor
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.site.commands import imports, prepare
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.removal import remove_dataset
@@ -103,10 +105,50 @@ def test_detached_dataset_keeps_its_labels_and_is_no_longer_reimportable(steward
 def test_edited_cells_make_a_new_version_and_the_earlier_one_keeps_its_own(steward):
     steward.prepare_files(steward.write_source(cells := create_cells()))
     labels = steward.read_labels()
-    steward.prepare_files(steward.write_source(edited := rename_types(cells[50:])))
+    steward.prepare_files(steward.write_source(edited := cells[50:]))
     steward.assert_stored_cells(cells, index=0)
     steward.assert_stored_cells(edited, index=1)
     assert steward.read_labels(0) == labels
+
+
+@pytest.mark.parametrize("rows", [slice(50, None), slice(None, None, -1)])
+def test_earlier_version_refuses_a_column_whose_correction_it_cannot_follow(steward, rows, capsys):
+    steward.prepare_files(steward.write_source(cells := create_cells()))
+    steward.prepare_files(steward.write_source(cells[rows]))
+    assert steward.read_labels(0)
+    path = steward.write_source(rename_types(cells[rows]))
+    with pytest.raises(InputError, match="has changed"):
+        steward.read_labels(0)
+    steward.prepare_files(path)
+    assert "cannot follow the edit of 'type'" in capsys.readouterr().out
+    assert all(label.startswith("new ") for label in steward.read_labels())
+    with pytest.raises(ReleaseError):
+        steward.read_labels(0)
+
+
+def test_refusal_names_the_options_that_differ(steward):
+    steward.prepare_files(steward.write_source(cells := create_cells()), metacell_count=25)
+    with pytest.raises(InputError, match=r"with another --metacells\. Either repeat"):
+        steward.prepare_files(steward.write_source(cells[50:]))
+    cells.layers["counts"], cells.X = cells.X, np.log1p(cells.X)
+    with pytest.raises(InputError, match=r"scale counts instead of log.*--layer.*detach-source"):
+        steward.prepare_files(path := steward.write_source(cells), metacell_count=25, value_scale="log")
+    steward.prepare_files(path, metacell_count=25, layer="counts")
+    steward.prepare_files(steward.write_source(create_cells()[50:]), metacell_count=25)
+
+
+def test_column_of_an_exclusion_leaves_the_catalog_with_a_withdrawn_sample(steward):
+    rows = ["file,diagnosis\n"]
+    for donor, diagnosis in enumerate(["healthy"] * 3 + ["lymphoma", "unclear"]):
+        rows.append(f"{steward.write_source(create_cells(donor, 1), f'{donor}.h5ad').name},{diagnosis}\n")
+    (sheet_path := steward.directory / "samples.csv").write_text("".join(rows))
+    steward.prepare_files(sheet_path=sheet_path, exclusions=["diagnosis=unclear"])
+    withdraw_site_donor(steward.layout.directory, NAME, "P3")
+    assert not [path for path in steward.layout.directory.rglob("*.json") if "lymphoma" in path.read_text()]
+    for path in [path for root in steward.layout.cell_roots for path in root.glob("*/*")]:
+        path.unlink()
+    imports.restore_cells(steward.layout, steward.get_version(), thread_count=1)
+    assert steward.open_cells().cell_count == 300
 
 
 def test_earlier_version_takes_no_annotations_of_reordered_cells(steward):

@@ -145,12 +145,12 @@ def test_swap_that_is_corrected_after_the_withdrawal_erases_the_person_and_readm
     assert site.read_stored_cells("blood") == site.read_cells("blood")
 
 
-def test_id_that_turns_out_to_be_two_persons_becomes_their_pool(site, cohort):
+def test_id_that_turns_out_to_be_two_persons_is_divided_between_them(site, cohort):
     site.prepare_cells("blood", rename_donors(cohort, ["P1", "P1", "P2", "P3", "P4", "P5"]))
     site.prepare_cells("demultiplexed", cohort, cohort="default", reassigns_donors=True)
     site.withdraw_donor("demultiplexed", "P1")
-    assert site.count_cells("demultiplexed") == REMAINING_COUNTS
-    assert site.count_cells("blood") == [0, 0, 200, 200, 200, 200]
+    assert site.count_cells("demultiplexed") == site.count_cells("blood", 0) == REMAINING_COUNTS
+    assert site.count_cells("blood") == REMAINING_COUNTS and site.read_stored_cells("blood") == site.read_cells("blood")
 
 
 def test_wrong_link_is_corrected_in_a_new_cohort(site, cohort):
@@ -222,8 +222,7 @@ def test_few_cells_that_move_to_another_id_are_a_question(site, cohort, is_withd
         site.prepare_cells("blood", cohort, min_metacell_donors=3)
     site.prepare_cells("blood", cohort, min_metacell_donors=3, reassigns_donors=True)
     site.withdraw_donor("blood", "P1")
-    assert site.count_cells("blood") == REMAINING_COUNTS
-    assert site.count_cells("blood", 0) == [0, 0, 200, 200, 200, 200]
+    assert site.count_cells("blood") == site.count_cells("blood", 0) == REMAINING_COUNTS
     assert site.read_stored_cells("blood") == site.read_cells("blood")
 
 

@@ -24,10 +24,8 @@ _MISSING_TEXTS = (*MISSING_VALUES, "<NA>", "-2147483648")
 """The missing values, with pandas' text for a missing value, and the number that R stores for a missing integer."""
 
 
-class AbsentExclusionError(InputError):
-    """No cell has the values of `exclusion`."""
-
-    exclusion: Exclusion
+class InheritedExclusion(Exclusion, frozen=True):
+    """An exclusion that an earlier import has stated, so that a source need not have its values."""
 
 
 def encode_text(text: Text) -> pd.Categorical:
@@ -146,14 +144,12 @@ def find_excluded_codes(column: pd.Categorical, exclusion: Exclusion, *, allows_
         matches = matches or find_categories(column, value, ignores_case=True)
         if not matches and value.casefold() in map(str.casefold, _MISSING_TEXTS) and column.isna().any():
             matches = [-1]
-        if not matches and not allows_absent:
+        if not (matches or allows_absent or isinstance(exclusion, InheritedExclusion)):
             unknown_values.append(value)
         codes += matches
     if unknown_values:
-        error = AbsentExclusionError(
+        raise InputError(
             f"--exclude: column {exclusion.column!r} has no value {list_names(unknown_values)}; "
             f"its values are {list_names(column.categories.tolist())}"
         )
-        error.exclusion = Exclusion(exclusion.column, tuple(unknown_values))
-        raise error
     return codes

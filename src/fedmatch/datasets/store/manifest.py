@@ -1,11 +1,12 @@
 """What a version of a dataset consists of. This module has no heavy imports, because every site command reads it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
-from fedmatch.datasets.sources.base import Interpretation, Sample, SourceOptions, ValueScale
+from fedmatch.datasets.donor_ids import normalize_id
+from fedmatch.datasets.sources.base import Exclusion, Interpretation, Sample, SourceOptions, ValueScale
 from fedmatch.protocol.spec import Side
 
 VALUES_SUFFIX, ANNOTATIONS_SUFFIX = ".values", ".annotations"
@@ -19,7 +20,7 @@ class Partition(msgspec.Struct, frozen=True, omit_defaults=True):
     """The cells of one donor id in one batch. The digests cover logical content, and name the two files."""
 
     donor: str | None
-    """The value of the donor column as the source spells it. None without a donor column."""
+    """The value of the donor column as the source spells it, or the key of a part of it. None without that column."""
     cell_count: int
     values_digest: str
     """Covers the feature names and each cell's name, values and coordinates."""
@@ -80,7 +81,7 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     file_row_counts: tuple[int, ...] = ()
     """The input rows of each of `origin.options.samples`."""
     unreadable_columns: dict[str, str] = {}
-    """The error of each annotation that is not stored, because it could not be read."""
+    """Why an annotation cannot be used: it could not be read, or a later import has corrected it."""
     name_prefix: str = ""
     """Precedes each cell name, if an earlier batch has some of the source's names."""
     has_positional_names: bool = False
@@ -97,6 +98,8 @@ class Manifest(msgspec.Struct, frozen=True):
     batches: tuple[Batch, ...]
     dropped_columns: tuple[str, ...] = ()
     """Glob patterns of the annotations that no import under this name stores."""
+    exclusions: tuple[Exclusion, ...] = ()
+    """The cells that no import under this name stores."""
 
     @property
     def partitions(self) -> list[Partition]:
@@ -110,8 +113,18 @@ class Manifest(msgspec.Struct, frozen=True):
     def has_positional_names(self) -> bool:
         return any(batch.has_positional_names for batch in self.batches)
 
+    def has_column(self, name: str | None) -> bool:
+        return any(name in batch.column_names for batch in self.batches)
+
     def list_file_names(self) -> list[str]:
         return [name for item in self.partitions for name in (item.values_name, item.annotations_name)]
+
+    def group_file_names(self) -> dict[str, tuple[str, ...]]:
+        """Return the file names of each donor."""
+        names: dict[str, tuple[str, ...]] = {}
+        for item in self.partitions:
+            names[item.donor or ""] = (*names.get(item.donor or "", ()), item.values_name, item.annotations_name)
+        return names
 
     def map_partitions(self, function: Callable[[Partition], Partition]) -> "Manifest":
         batches = (replace(batch, partitions=tuple(map(function, batch.partitions))) for batch in self.batches)
@@ -126,17 +139,22 @@ class Manifest(msgspec.Struct, frozen=True):
         )
 
 
+def erase_sample(sample: Sample, kept_columns: Collection[str | None], exclusions: Sequence[Exclusion]) -> Sample:
+    """Blank the other annotations, except a value that excludes the sample's cells when the source is read again."""
+    excluded = {(item.column, normalize_id(value)) for item in exclusions for value in item.values}
+    annotations = {
+        key: text * (key in kept_columns or (key, normalize_id(text)) in excluded)
+        for key, text in sample.annotations.items()
+    }
+    return replace(sample, annotations=annotations)
+
+
 def erase_sample_annotations(batch: Batch, donor_column: str | None) -> Batch:
-    """Blank the sample sheet where it describes no stored cell, except in the columns that select the cells."""
+    """Blank the sample sheet where it describes no stored cell, except for the values that select the cells."""
     options = batch.origin.options
-    selecting_columns = {donor_column, *(exclusion.column for exclusion in options.exclusions)}
     stored_paths = {path for partition in batch.partitions for path in partition.sample_paths}
-
-    def erase_sample(sample: Sample) -> Sample:
-        kept_columns = selecting_columns.union(batch.column_names if sample.path in stored_paths else ())
-        return replace(
-            sample, annotations={key: text * (key in kept_columns) for key, text in sample.annotations.items()}
-        )
-
-    options = replace(options, samples=tuple(map(erase_sample, options.samples)))
-    return replace(batch, origin=replace(batch.origin, options=options))
+    samples = (
+        erase_sample(item, {donor_column, *(batch.column_names * (item.path in stored_paths))}, options.exclusions)
+        for item in options.samples
+    )
+    return replace(batch, origin=replace(batch.origin, options=replace(options, samples=tuple(samples))))

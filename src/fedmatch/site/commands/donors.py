@@ -3,22 +3,29 @@
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
+import numpy as np
 from msgspec.structs import replace
 
 from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.store.manifest import Batch, Manifest
 from fedmatch.errors import InputError
 from fedmatch.site.commands.imports import Staging, restore_cells, stage_import
 from fedmatch.site.commands.plans import Plan, plan_successor
 from fedmatch.site.commands.prepare import prepare_cells, register_version
+from fedmatch.site.donors.assignment import assign_cells
 from fedmatch.site.donors.declaration import Declaration
 from fedmatch.site.donors.imports import DonorAdmission
-from fedmatch.site.donors.records import DonorId
+from fedmatch.site.donors.joins import JoinedSource, hash_cell_names
+from fedmatch.site.donors.overlap import find_overlap
+from fedmatch.site.donors.records import DonorId, RegistryEntry
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.storage.catalog import Registration, ReportProgress, find_registration
-from fedmatch.site.storage.cells import get_manifest
+from fedmatch.site.storage.cells import get_manifest, open_cells
+from fedmatch.site.storage.datasets import lock_withdrawals
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.tombstones import write_tombstone
 
 
 def _repartition_batch(
@@ -43,7 +50,9 @@ def assign_donors(
 
     def create_plan(staging: Staging, _: Registration | None, admission: DonorAdmission) -> Plan:
         current = find_registration(layout, name)
-        if (manifest := get_manifest(current)).donor_column is not None:
+        if (manifest := get_manifest(current)).donor_column == donor_column:
+            return plan_successor(layout, staging, current, current.options, admission)
+        if manifest.donor_column is not None:
             raise InputError(f"dataset {name} already has the donors of its column {manifest.donor_column!r}")
         restore_cells(layout, current, thread_count=thread_count)
         with staging.open_cells(name, manifest) as cells:
@@ -55,6 +64,40 @@ def assign_donors(
         return Plan(current.source, replace(current.options, donor_column=donor_column), manifest)
 
     return register_version(layout, name, create_plan, thread_count, report_progress, declaration, report_note)
+
+
+def assign_earlier_versions(layout: SiteLayout, current: Registration, thread_count: int) -> list[str]:
+    """Give the donors of `current` to the versions of its name that lack any, and return notes for the steward."""
+    name, registry, workers = current.info.name, read_registry(layout), Workers(thread_count)
+    attribution, manifest = registry.attributions[name, current.info.digest], get_manifest(current)
+    owners = [attribution.donors[item.donor or ""].owner_ids for item in manifest.partitions]
+    ids = list(dict.fromkeys(items[0] for items in owners))
+    restore_cells(layout, current, thread_count=thread_count)
+
+    def lacks_donors(version: Registration) -> bool:
+        return version.info.name == name and (name, version.info.digest) not in registry.attributions
+
+    with open_cells(layout, name, manifest) as cells:
+        indices = np.array([ids.index(items[0]) for items in owners], np.int32)[cells.get_partition_indices()]
+        values = [item.text for item in ids]
+        source = JoinedSource(name, hash_cell_names(cells), cells.has_positional_names, indices, values)
+        joins = find_overlap(layout, registry, cells, source, None, lacks_donors, workers).joins.values()
+    # The cells of a pool that a correction has left do not show whose an earlier version's are.
+    pools = [ids.index(items[0]) for items in owners if len(items) > 1]
+    joins_of_persons = (
+        item._replace(source_donors=np.where(np.isin(item.source_donors, pools), -1, item.source_donors))
+        for item in joins
+    )
+    withdrawn_ids = (item for item in attribution.list_ids() if registry.has_withdrawn_person([item]))
+    newer = replace(attribution, omitted_ids=tuple(dict.fromkeys(withdrawn_ids)), rows_digest="")
+    assignments = list(filter(None, (assign_cells(layout, registry, newer, join, ids) for join in joins_of_persons)))
+    with lock_withdrawals(layout):
+        if assignments and (stored := read_registry(layout)).entries == registry.entries:
+            for item in assignments:
+                write_tombstone(layout, item.row_donors)
+            attributions = tuple(item.attribution for item in assignments)
+            write_tombstone(layout, RegistryEntry(stored.next_serial_number, attributions=attributions))
+    return [note for item in assignments for note in item.notes]
 
 
 @contextmanager

@@ -9,28 +9,40 @@ import msgspec
 from msgspec.structs import replace
 
 from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.sources.base import CellSource
+from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.datasets.sources.scale import AmbiguousScaleError
-from fedmatch.datasets.store.manifest import Batch, Manifest
+from fedmatch.datasets.store.manifest import Batch, Manifest, Origin
 from fedmatch.errors import InputError
+from fedmatch.site.commands.declarations import (
+    check_measurements,
+    describe_exclusions,
+    inherit_source_options,
+    record_exclusions,
+)
 from fedmatch.site.commands.imports import Staging, restore_cells
 from fedmatch.site.commands.versions import (
     check_added_persons,
     create_name_error,
-    has_equal_options,
     has_same_files,
     insert_batch,
     is_annotation_update,
     is_outdated,
     is_repetition,
+    is_source_of,
+    list_changed_options,
+    list_omitted_options,
     list_values_digests,
 )
-from fedmatch.site.donors.imports import DonorAdmission
+from fedmatch.site.donors.imports import DonorAdmission, ImportKind
 from fedmatch.site.storage.catalog import (
     Registration,
     Source,
     find_registration,
+    read_registration,
 )
 from fedmatch.site.storage.cells import get_manifest
+from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.generations import is_superseded
 from fedmatch.site.storage.layout import SiteLayout
 
@@ -56,6 +68,8 @@ class Plan(msgspec.Struct, frozen=True):
     imported_batch: Batch | None = None
     may_replace: bool = True
     """Whether it may take the name from a dataset with another digest."""
+    changes: tuple[str, ...] = ()
+    """The options that prevent that."""
     is_successor: bool = False
     keeps_dataset: bool = False
     """Whether the name's prepared dataset already has these cells, so that only the manifest is replaced."""
@@ -86,6 +100,22 @@ def _select_columns(
     return [name for name in names if name not in dropped and (kept_columns is None or name in kept_columns)]
 
 
+def _restore_other_batches(
+    layout: SiteLayout, staging: Staging, current: Registration, earlier: Manifest, indices: Collection[int]
+) -> None:
+    """If the sources of several lost batches have moved, each import has to keep what it has read."""
+    others = replace(earlier, batches=tuple(item for index, item in enumerate(earlier.batches) if index not in indices))
+    try:
+        restore_cells(layout, replace(current, manifest=others), thread_count=staging.workers.thread_count)
+    except InputError as error:
+        with lock_datasets(layout):
+            if read_registration(layout, current.info.name) == current:
+                staging.install_files(current.info.name, earlier)
+        raise InputError(
+            f"another batch needs its cells first: {error}. Repeat this command once the other batches are prepared"
+        ) from error
+
+
 def _combine_with_current(
     layout: SiteLayout,
     staging: Staging,
@@ -98,27 +128,34 @@ def _combine_with_current(
     name, earlier, (batch,) = current.info.name, current.manifest, plan.manifest.batches
     if current.info.side != plan.options.side:
         raise create_name_error(name)
+    joined_indices = admission.repeated_batches.get(current.info.digest, ()) if batch.origin.path else ()
     if earlier is None:
-        is_correction = has_same_files(current.list_origins()[0], batch.origin) and has_equal_options(
-            current, plan.options, plan.manifest
-        )
-        return replace(plan, may_replace=is_correction or is_outdated(layout, current, plan.options))
-    is_repeated = any(is_repetition(item, batch) for item in earlier.batches)
+        is_repeated = bool(joined_indices) or has_same_files(current.list_origins()[0], batch.origin)
+        return replace(plan, may_replace=is_repeated or is_outdated(layout, current, plan.options))
+    indices = [
+        index for index, item in enumerate(earlier.batches) if index in joined_indices or is_repetition(item, batch)
+    ]
+    changes = []
     if is_addition or len(earlier.batches) > 1:
-        others = replace(earlier, batches=tuple(item for item in earlier.batches if not is_repetition(item, batch)))
-        restore_cells(layout, replace(current, manifest=others), thread_count=staging.workers.thread_count)
-        manifest, index = insert_batch(staging, name, earlier, plan.manifest, is_addition)
+        _restore_other_batches(layout, staging, current, earlier, indices)
+        manifest, index = insert_batch(staging, name, earlier, plan.manifest, indices, is_addition)
+        check_measurements(name, manifest.batches[:index] + manifest.batches[index + 1 :], batch)
         plan = replace(plan, manifest=admission.label_partitions(manifest, [manifest.batches[index]]))
         if index:
+            if indices and not is_addition:
+                changes = list_omitted_options(earlier.batches[index].origin.options, plan.options.source)
             plan = replace(plan, source=current.source, options=replace(plan.options, source=current.options.source))
-    is_correction = (is_repeated or is_addition) and has_equal_options(current, plan.options, plan.manifest)
-    may_replace = is_correction or is_outdated(layout, current, plan.options)
+    changes = list_changed_options(current, plan.options, plan.manifest) + changes
+    may_replace = (bool(indices or is_addition) and not changes) or is_outdated(layout, current, plan.options)
+    plan = replace(plan, may_replace=may_replace, changes=tuple(changes if indices or is_addition else ()))
     if not may_replace and list_values_digests(earlier.batches) != list_values_digests(plan.manifest.batches):
-        raise create_name_error(name)
-    if is_repeated or is_addition:
-        check_added_persons(earlier, plan.manifest, plan.options.min_metacell_donors, is_new_batch=not is_repeated)
-    keeps_dataset = is_annotation_update(layout, staging, current, plan.options, plan.manifest)
-    return replace(plan, may_replace=may_replace, keeps_dataset=keeps_dataset)
+        raise create_name_error(name, plan.changes)
+    if indices or is_addition:
+        floor = plan.options.min_metacell_donors
+        check_added_persons(earlier, plan.manifest, floor, admission.added_values, is_new_batch=not indices)
+    if lacking := admission.list_lacking_ids():
+        admission.notes.append(f"The new version lacks the donors {list_names(item.text for item in lacking)}.")
+    return replace(plan, keeps_dataset=is_annotation_update(layout, staging, current, plan.options, plan.manifest))
 
 
 def plan_import(
@@ -133,17 +170,27 @@ def plan_import(
     earlier = get_manifest(find_registration(layout, name)) if is_addition else current.manifest if current else None
     combined = earlier if earlier and (is_addition or len(earlier.batches) > 1) else None
     earlier_patterns = earlier.dropped_columns if earlier else ()
+    origin = Origin(source if isinstance(source, str) else None, options.source)
+    if current:
+        options = replace(options, source=inherit_source_options(current, origin, is_addition=is_addition))
+    kind = ImportKind(is_addition, is_synthetic=origin.path is None, has_same_files=partial(is_source_of, origin))
+
+    def select_omitted(cells: CellSource) -> frozenset[str]:
+        omitted = admission.examine_source(cells, options.donor_column, staging.workers, kind)
+        admission.notes += describe_exclusions(options.source, cells)
+        return omitted
+
     import_source = partial(
         staging.import_source,
         source,
         options,
         sheet_path=sheet_path,
-        select_omitted=lambda cells: admission.examine_source(cells, options.donor_column, staging.workers),
+        select_omitted=select_omitted,
         select_columns=partial(_select_columns, dropped_columns, earlier_patterns, kept_columns),
         feature_names=combined.feature_names if combined else None,
         earlier_cell_count=combined.cell_count if combined else 0,
     )
-    imported = _import_with_known_scale(current, import_source)
+    imported = record_exclusions(_import_with_known_scale(current, import_source), options.source)
     imported = replace(imported, dropped_columns=tuple(sorted({*earlier_patterns, *dropped_columns})))
     imported = admission.label_partitions(imported, imported.batches)
     plan = Plan(source, options, imported, imported.batches[0])
@@ -158,4 +205,5 @@ def plan_successor(
     if not (manifest := admission.label_partitions(get_manifest(current))).batches:
         raise InputError(f"dataset {current.info.name} has no cells left")
     restore_cells(layout, replace(current, manifest=manifest), thread_count=staging.workers.thread_count)
-    return Plan(current.source, options, manifest, is_successor=True)
+    # A killed assignment can have given the partitions their donors, but not the options.
+    return Plan(current.source, replace(options, donor_column=manifest.donor_column), manifest, is_successor=True)

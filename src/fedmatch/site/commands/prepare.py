@@ -12,22 +12,24 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.datasets.store.manifest import Manifest
 from fedmatch.datasets.verified import DamagedDatasetError
-from fedmatch.errors import InputError
+from fedmatch.errors import FedmatchError, InputError
 from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.messages import DatasetInfo
+from fedmatch.site.commands.earlier_versions import OUTDATED_COLUMN, update_version
 from fedmatch.site.commands.imports import Staging, has_lost_files, restore_cells, stage_import
 from fedmatch.site.commands.plans import ImportRequest, Plan, plan_import, plan_successor
 from fedmatch.site.commands.versions import (
     create_name_error,
     link_versions,
     list_values_digests,
-    update_version,
 )
 from fedmatch.site.donors.declaration import Declaration
 from fedmatch.site.donors.imports import DonorAdmission
 from fedmatch.site.donors.registry import list_withdrawals
+from fedmatch.site.migration.partitions import align_versions, suspect_unattributed_versions
 from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.storage.catalog import (
     Registration,
@@ -103,13 +105,40 @@ def _prepare_version(
     release_free_memory()  # That of the import's threads.
     dataset = prepare_cells(layout, staging, name, plan)
     if current and not plan.may_replace and dataset.digest != current.info.digest:
-        raise create_name_error(name)
+        raise create_name_error(name, plan.changes)
     return dataset
 
 
 def _get_partition_indices(staging: Staging, name: str, manifest: Manifest) -> Array:
     with staging.open_cells(name, manifest) as cells:
         return cells.get_partition_indices()
+
+
+def _update_versions(
+    layout: SiteLayout,
+    staging: Staging,
+    current: Registration | None,
+    plan: Plan,
+    digest: str,
+    admission: DonorAdmission,
+) -> list[Registration]:
+    """Return the versions of `current` after the import of `plan`, which gives the dataset `digest`."""
+
+    def list_outdated_columns(version: Registration) -> set[str]:
+        batches = version.manifest.batches if version.manifest else ()
+        return {key for item in batches for key, text in item.unreadable_columns.items() if text == OUTDATED_COLUMN}
+
+    versions = current.list_versions() if current else []
+    for index, old in enumerate(versions):
+        if plan.imported_batch and old.info.digest != digest:
+            indices = admission.repeated_batches.get(old.info.digest, ())
+            versions[index] = update_version(layout, staging, old, plan.manifest, plan.imported_batch, indices)
+            if columns := sorted(list_outdated_columns(versions[index]) - list_outdated_columns(old)):
+                admission.notes.append(
+                    f"The runs of version {old.info.digest[:12]} cannot follow the edit of {list_names(columns)}, and "
+                    "no longer transfer it or filter by it."
+                )
+    return versions
 
 
 def register_version(
@@ -139,6 +168,10 @@ def register_version(
                 if is_current():
                     raise
                 continue  # Another command has deleted a partition.
+            except FedmatchError:
+                if not admission.commit_erasures(report_note):
+                    continue
+                raise
             info = describe_dataset(name, dataset)
             new = Registration(
                 info,
@@ -149,14 +182,7 @@ def register_version(
                 dataset.format_version,
                 plan.manifest,
             )
-            versions = current.list_versions() if current else []
-            if batch := plan.imported_batch:
-                versions = [
-                    item
-                    if item.info.digest == info.digest
-                    else update_version(layout, staging, item, plan.manifest, batch)
-                    for item in versions
-                ]
+            versions = _update_versions(layout, staging, current, plan, info.digest, admission)
             with (
                 nullcontext(lambda _: None)
                 if plan.keeps_dataset
@@ -175,6 +201,8 @@ def register_version(
                 install_copies(info.digest)
                 write_registration(layout, new)
         delete_unreferenced_cells(layout)
+        suspect_unattributed_versions(layout)
+        align_versions(layout, thread_count)
         for note in admission.notes:
             report_note(note)
         return new

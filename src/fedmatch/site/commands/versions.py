@@ -1,6 +1,6 @@
 """How a new preparation relates to the earlier versions of its dataset name."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -10,22 +10,39 @@ from msgspec.structs import replace
 from fedmatch.arrays import Array
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.blocks import split_range
-from fedmatch.datasets.preparation.names import compute_source_hash
 from fedmatch.datasets.prepared import FORMAT_VERSION
+from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.datasets.sources.cell_names import hash_names
 from fedmatch.datasets.sources.matrices import collect_rows
-from fedmatch.datasets.store.manifest import Batch, Manifest, Origin, erase_sample_annotations, format_name_prefix
+from fedmatch.datasets.store.manifest import Batch, Manifest, Origin, format_name_prefix
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
 from fedmatch.site.commands.imports import Staging
 from fedmatch.site.donors.registry import list_withdrawals
-from fedmatch.site.storage.catalog import Registration, attach_manifest, omit_samples
+from fedmatch.site.storage.catalog import Registration
 from fedmatch.site.storage.datasets import open_dataset, read_withdrawn_rows
 from fedmatch.site.storage.generations import is_superseded
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.source_check import detach_batch
 
 _HASHES_PER_SEARCH = 2**20
+_OPTION_NAMES = {
+    "side": "--side",
+    "metacell_count": "--metacells",
+    "min_metacell_size": "min_metacell_size in the policy",
+    "min_metacell_donors": "min_metacell_donors in the policy",
+    "mixes_lineages": "mix_lineages in the policy",
+    "donor_column": "--donor-column",
+    "correct_donors": "--correct-donors",
+    "extra_genes": "--links",
+    "compartment": "--compartment",
+    "id_column": "--id-column",
+    "drop_features": "--drop-feature",
+    "keep_features": "--keep-feature",
+    "panel": "--panel",
+    "min_counts": "--min-counts",
+    "compensate": "--compensate",
+}
+"""The fields of `PrepareOptions` and `SourceOptions` that the versions of one name share."""
 
 
 def list_values_digests(batches: Sequence[Batch]) -> set[str]:
@@ -42,15 +59,16 @@ def has_same_files(first: Origin, second: Origin) -> bool:
     return not list_paths(first).isdisjoint(list_paths(second))
 
 
+def is_source_of(origin: Origin, batch: Batch) -> bool:
+    """Return whether `origin` names a file with which `batch` is still compared."""
+    return bool(batch.origin.files) and has_same_files(batch.origin, origin)
+
+
 def is_repetition(old: Batch, new: Batch) -> bool:
-    """Return whether `new` imports the source of `old` again, after a move or an edit."""
+    """Return whether the manifests show that `new` imports the source of `old` again. `Overlap` finds further ones."""
     has_donor = not {item.donor for item in old.partitions}.isdisjoint(item.donor for item in new.partitions)
     has_partition = not list_values_digests([old]).isdisjoint(list_values_digests([new]))
-    return has_partition or (has_donor and has_same_files(old.origin, new.origin))
-
-
-def _detach_overwritten_batch(old: Batch, new: Batch) -> Batch:
-    return detach_batch(old) if has_same_files(old.origin, new.origin) else old
+    return has_partition or (has_donor and is_source_of(new.origin, old))
 
 
 def is_outdated(layout: SiteLayout, current: Registration, options: PrepareOptions) -> bool:
@@ -68,35 +86,63 @@ def is_outdated(layout: SiteLayout, current: Registration, options: PrepareOptio
     )
 
 
-def has_equal_options(current: Registration, options: PrepareOptions, manifest: Manifest) -> bool:
-    """The declarations may differ, and so may the tables of annotations. The scale itself may not."""
-    expected = replace(
-        omit_samples(current.options),
-        lineages=options.lineages,
-        value_scale=options.value_scale,
-        is_uncorrected=options.is_uncorrected,
-    )
-    exclusions = tuple(item for item in expected.source.exclusions if not item.is_withdrawal)
-    expected = replace(
-        expected, source=replace(expected.source, exclusions=exclusions, cell_metadata=options.source.cell_metadata)
-    )
-    return expected == omit_samples(options) and current.value_scale == manifest.value_scale
+def list_changed_options(current: Registration, options: PrepareOptions, manifest: Manifest) -> list[str]:
+    """Describe the differences that need another name. Declarations, exclusions and the files' layout may differ."""
+    changes = []
+    if current.value_scale != manifest.value_scale:
+        changes.append(f"the value scale {current.value_scale} instead of {manifest.value_scale}")
+    for old, new in (current.options, options), (current.options.source, options.source):
+        keys = (key for key in _OPTION_NAMES if getattr(old, key, None) != getattr(new, key, None))
+        changes += (f"another {_OPTION_NAMES[key]}" for key in keys)
+    return changes
 
 
-def create_name_error(name: str) -> InputError:
+def list_omitted_options(old: SourceOptions, new: SourceOptions) -> list[str]:
+    default = SourceOptions()
+    keys = (
+        key
+        for key in _OPTION_NAMES
+        if getattr(old, key, None) != getattr(new, key, None) == getattr(default, key, None)
+    )
+    return [f"another {_OPTION_NAMES[key]}" for key in keys]
+
+
+def create_name_error(name: str, changes: Sequence[str] = ()) -> InputError:
+    """`changes` describe the options with which the same source was prepared."""
+    if not changes:
+        return InputError(
+            f"dataset {name} was prepared from another source or with other options, and runs may refer to it; use "
+            "another name, or --add for further donors"
+        )
+    layer = "select the earlier matrix with --layer" if "value scale" in changes[0] else "repeat the earlier options"
     return InputError(
-        f"dataset {name} was prepared from another source or with other options, and runs may refer to it; use another "
-        "name, or --add for further donors"
+        f"dataset {name} was prepared with other options, and runs may refer to it: with {' and '.join(changes)}. "
+        f"Either {layer}, or use another name; if the source has changed, also run `fedmatch site detach-source {name}`"
     )
 
 
-def check_added_persons(earlier: Manifest, manifest: Manifest, min_donor_count: int, *, is_new_batch: bool) -> None:
-    """Whoever has the releases of both versions can subtract them, so their difference must meet the floor too."""
-    if min_donor_count == 1 or earlier.donor_column is None or manifest.cell_count <= earlier.cell_count:
+def check_added_persons(
+    earlier: Manifest,
+    manifest: Manifest,
+    min_donor_count: int,
+    added_values: Collection[str] | None,
+    *,
+    is_new_batch: bool,
+) -> None:
+    """Whoever has the releases of both versions can subtract them, so their difference must meet the floor too.
+
+    `added_values` are the donors with a cell that the dataset has never had, or None if that is unknown.
+    """
+    if min_donor_count == 1 or earlier.donor_column is None:
         return
-    digests = list_values_digests(earlier.batches)
-    persons = {item.person for item in manifest.partitions if item.values_digest not in digests}
-    if len(persons := persons - {item.person for item in earlier.partitions if is_new_batch}) < min_donor_count:
+    digests, earlier_persons = list_values_digests(earlier.batches), {item.person for item in earlier.partitions}
+    changed = [item for item in manifest.partitions if item.values_digest not in digests]
+    added_persons = {item.person for item in changed if added_values is None or item.donor in added_values}
+    has_new_person = added_values is not None and not added_persons <= earlier_persons
+    if not added_persons or (manifest.cell_count <= earlier.cell_count and not has_new_person):
+        return
+    persons = {item.person for item in changed} - (earlier_persons if is_new_batch else set())
+    if len(persons) < min_donor_count:
         raise InputError(
             f"the added cells are of {len(persons)} {'new ' * is_new_batch}donor(s), but the policy's floor is "
             f"{min_donor_count}: their data could be computed from the difference of the two versions. Collect more "
@@ -129,36 +175,41 @@ def _select_name_prefix(staging: Staging, name: str, manifest: Manifest, index: 
     raise InputError(f"dataset {name} already has cells with the source's names, also after any prefix; rename them")
 
 
-def _check_addition(name: str, earlier: Manifest, batch: Batch, indices: list[int]) -> None:
-    """An addition replaces only an earlier addition of the same files or cells, and so never drops other donors."""
-    for index in indices:
-        old = earlier.batches[index]
-        is_same = has_same_files(old.origin, batch.origin) or list_values_digests([old]) <= list_values_digests([batch])
-        if not (index and is_same):
-            raise InputError(
-                f"dataset {name} already has cells of this source, from {old.origin.path}; leave out those donors with "
-                "--exclude, or omit --add to replace that import"
-            )
+def _check_addition(name: str, earlier: Manifest, batch: Batch, indices: Collection[int]) -> None:
+    """An addition replaces only an earlier addition of the same cells, and so never drops any."""
+    for index, old in ((index, earlier.batches[index]) for index in indices):
+        if index and list_values_digests([old]) <= list_values_digests([batch]):
+            continue
+        if is_source_of(batch.origin, old):
+            remedy = f"If the file now has other cells, first run `fedmatch site detach-source {name}`"
+        else:
+            remedy = f"If only the cell names are equal, by chance, pass --unrelated-to {name}"
+        raise InputError(
+            f"dataset {name} already has cells of this source, from {old.origin.path}; omit --add to replace that "
+            f"whole import, or delete those cells from the source. {remedy}"
+        )
 
 
 def insert_batch(
-    staging: Staging, name: str, earlier: Manifest, imported: Manifest, is_addition: bool
+    staging: Staging, name: str, earlier: Manifest, imported: Manifest, indices: Collection[int], is_addition: bool
 ) -> tuple[Manifest, int]:
-    """Return `earlier` with the one batch of `imported`, last or instead of those that it repeats, and its index."""
+    """Return `earlier` with the one batch of `imported`, last or instead of the batches `indices`, and its index."""
     (batch,) = imported.batches
     if (imported.value_scale, imported.donor_column) != (earlier.value_scale, earlier.donor_column):
         raise InputError(
             f"the batches of dataset {name} must have its value scale {earlier.value_scale} and its donor column "
             f"{earlier.donor_column!r}, but the source has {imported.value_scale} and {imported.donor_column!r}"
         )
-    indices = [index for index, item in enumerate(earlier.batches) if is_repetition(item, batch)]
     if is_addition:
         _check_addition(name, earlier, batch, indices)
     elif not indices:
         raise create_name_error(name)
-    batches = [
-        _detach_overwritten_batch(item, batch) for index, item in enumerate(earlier.batches) if index not in indices
-    ]
+    batches = [item for index, item in enumerate(earlier.batches) if index not in indices]
+    if any(is_source_of(batch.origin, item) for item in batches):
+        raise InputError(
+            f"a file of this source has given dataset {name} another batch, whose edits would then be missed; give the "
+            f"new files other names and put the earlier ones back, or first run `fedmatch site detach-source {name}`"
+        )
     index = min(indices, default=len(batches))
     batches.insert(index, replace(batch, name_prefix=earlier.batches[index].name_prefix if indices else ""))
     prefix = _select_name_prefix(staging, name, replace(imported, batches=tuple(batches)), index)
@@ -166,18 +217,7 @@ def insert_batch(
     return replace(imported, batches=tuple(batches)), index
 
 
-def _take_over_batch(old: Batch, new: Batch) -> Batch | None:
-    """Return the part of `new` that has the cells and ids of `old`. Their keys stay, as the dataset needs them."""
-    keys = {(item.donor, item.values_digest): item.person_key for item in old.partitions}
-    partitions = tuple(
-        replace(item, person_key=keys[key])
-        for item in new.partitions
-        if (key := (item.donor, item.values_digest)) in keys
-    )
-    return replace(new, partitions=partitions, name_prefix=old.name_prefix) if len(partitions) == len(keys) else None
-
-
-def _has_order_of_dataset(layout: SiteLayout, staging: Staging, version: Registration, manifest: Manifest) -> bool:
+def has_order_of_dataset(layout: SiteLayout, staging: Staging, version: Registration, manifest: Manifest) -> bool:
     with suppress(DamagedDatasetError):
         dataset = open_dataset(layout, version.info.digest)
         rows = np.delete(
@@ -214,49 +254,10 @@ def is_annotation_update(
         and describe_cells(current.manifest) == describe_cells(manifest)
         and describe_files(current.manifest) != describe_files(manifest)
         and current.options.lineages == options.lineages
-        and has_equal_options(current, options, manifest)
+        and not list_changed_options(current, options, manifest)
         and not is_outdated(layout, current, options)
-        and _has_order_of_dataset(layout, staging, current, manifest)
+        and has_order_of_dataset(layout, staging, current, manifest)
     )
-
-
-def _update_manifest(
-    layout: SiteLayout, staging: Staging, version: Registration, old: Manifest, new: Batch
-) -> Manifest:
-    detached = [
-        detach_batch(item) if is_repetition(item, new) else _detach_overwritten_batch(item, new) for item in old.batches
-    ]
-    batches = [_take_over_batch(item, new) or fallback for item, fallback in zip(old.batches, detached, strict=True)]
-    manifest = replace(old, batches=tuple(erase_sample_annotations(item, old.donor_column) for item in batches))
-    if manifest.list_file_names() == old.list_file_names() or _has_order_of_dataset(layout, staging, version, manifest):
-        return manifest
-    return replace(old, batches=tuple(detached))
-
-
-def update_version(
-    layout: SiteLayout,
-    staging: Staging,
-    version: Registration,
-    manifest: Manifest,
-    batch: Batch,
-) -> Registration:
-    """Let an earlier `version` follow the import of `batch`, which is part of the `manifest` of the new version.
-
-    It takes the new annotations and the new path if the import has its cells. Otherwise it keeps its own, and is no
-    longer compared with the source.
-    """
-    if old := version.manifest:
-        if old.donor_column == manifest.donor_column:
-            return replace(version, manifest=_update_manifest(layout, staging, version, old, batch))
-        version = replace(version, manifest=replace(old, batches=tuple(map(detach_batch, old.batches))))
-    with suppress(DamagedDatasetError):
-        has_donors = version.options.donor_column in (None, manifest.donor_column)
-        is_whole = not list_withdrawals(layout, version.info.digest)
-        if has_donors and is_whole:
-            source_hash = compute_source_hash(staging.open_cells(version.info.name, manifest), staging.workers)
-            if open_dataset(layout, version.info.digest).source_hash == source_hash:
-                return attach_manifest(version, manifest)
-    return version
 
 
 def link_versions(

@@ -30,7 +30,7 @@ _MAX_SLICE_SIZE = 2**21
 
 
 class Copy(NamedTuple):
-    """Two donors with over half of the smaller one's distinct cells in common.
+    """Two donors with over half of the smaller one's distinct cells in common, or with a cell that `joins.py` joins.
 
     If a source and a dataset are nested, one cell suffices that no other donor of either has: it is the same cell.
     """
@@ -56,7 +56,17 @@ class _Candidate(NamedTuple):
     dataset_name: str
     digest: str
     read_cells: Callable[[], _StoredCells]
-    is_erased: bool = False
+    version: Registration | None = None
+    """None for erased cells."""
+
+
+class Comparison(NamedTuple):
+    version: Registration | None
+    """None for erased cells."""
+    hashes: CellHashes
+    """The source's cells, over the features of `stored`."""
+    stored: _StoredCells
+    copies: list[Copy]
 
 
 def _create_incidence(hash_indices: Array, donor_indices: Array, shape: tuple[int, int]) -> csr_array:
@@ -108,8 +118,9 @@ def compare_hashes(
 
 def _read_prepared_cells(layout: SiteLayout, registry: Registry, version: Registration) -> _StoredCells:
     dataset = open_dataset(layout, version.info.digest)
-    assert dataset.cell_hashes is not None
-    hashes = dataset.restore_input_order(dataset.cell_hashes)
+    hashes = np.zeros(dataset.cell_count, np.uint64)
+    if dataset.cell_hashes is not None:
+        hashes = dataset.restore_input_order(dataset.cell_hashes)
     if (attribution := registry.attributions.get((version.info.name, version.info.digest))) is None:
         return _StoredCells(hashes, np.zeros(len(hashes), np.int32), [None])
     return _StoredCells(hashes, *read_row_donors(layout, attribution, dataset))
@@ -138,9 +149,12 @@ def _read_prepared_features(layout: SiteLayout, digest: str) -> tuple[str, ...]:
 
 
 def _list_candidates(
-    layout: SiteLayout, registry: Registry, side: Side, source_features: set[str], workers: Workers
+    layout: SiteLayout, registry: Registry, side: Side, source_features: set[str], workers: Workers, own_name: str
 ) -> dict[tuple[str, ...], list[_Candidate]]:
-    """Return the site's cells by the features on which they can be compared. Stored hashes save reading the values."""
+    """Return the site's cells by the features on which they can be compared. Stored hashes save reading the values.
+
+    The versions of `own_name` are included however few those are, because their cell names count too.
+    """
     candidates = defaultdict(list)
     for version in (item for item in list_all_registrations(layout) if item.info.side == side):
         name, digest, manifest = version.info.name, version.info.digest, version.manifest
@@ -149,13 +163,40 @@ def _list_candidates(
         if manifest and not (features and source_features.issuperset(features)):
             features = tuple(sorted(source_features.intersection(manifest.feature_names)))
             read_cells = partial(_read_imported_cells, layout, name, manifest, features, workers)
-        candidates[features].append(_Candidate(name, digest, read_cells))
+        candidates[features].append(_Candidate(name, digest, read_cells, version))
     for cells in read_tombstones(layout, ErasedCells).values():
-        candidate = _Candidate(cells.dataset_name, cells.digest, partial(_read_erased_cells, cells), is_erased=True)
+        candidate = _Candidate(cells.dataset_name, cells.digest, partial(_read_erased_cells, cells))
         candidates[cells.feature_names or _read_prepared_features(layout, cells.digest)].append(candidate)
-    return {
-        key: items for key, items in candidates.items() if len(source_features.intersection(key)) >= MIN_VALUE_COUNT
-    }
+    for features, items in candidates.items():
+        if len(source_features.intersection(features)) < MIN_VALUE_COUNT:
+            items[:] = [item for item in items if item.version and item.dataset_name == own_name]
+    return {features: items for features, items in candidates.items() if items}
+
+
+def iterate_comparisons(
+    layout: SiteLayout,
+    registry: Registry,
+    side: Side,
+    feature_names: Sequence[str],
+    compute_hashes: Callable[[tuple[str, ...]], CellHashes | None],
+    donor_indices: Array,
+    workers: Workers,
+    own_name: str = "",
+) -> Iterator[Comparison]:
+    """`compute_hashes` returns the hashes of the cells over the given features, or None if they are unknown."""
+    for features, candidates in _list_candidates(layout, registry, side, set(feature_names), workers, own_name).items():
+        if (cells := compute_hashes(features)) is None:
+            continue
+        for name, digest, read_cells, version in candidates:
+            try:
+                stored = read_cells()
+            except DamagedDatasetError:
+                continue
+            copies = [
+                Copy(index, name, digest, stored.donors[stored_index], count, is_exact, version is None)
+                for index, stored_index, count, is_exact in compare_hashes(cells, donor_indices, *stored[:2])
+            ]
+            yield Comparison(version, cells, stored, copies)
 
 
 def compare_with_site(
@@ -167,17 +208,8 @@ def compare_with_site(
     donor_indices: Array,
     workers: Workers,
 ) -> list[Copy]:
-    """`compute_hashes` returns the hashes of the cells over the given features, or None if they are unknown."""
-    copies = []
-    for features, candidates in _list_candidates(layout, registry, side, set(feature_names), workers).items():
-        if (cells := compute_hashes(features)) is None:
-            continue
-        for name, digest, read_cells, is_erased in candidates:
-            with suppress(DamagedDatasetError):
-                stored = read_cells()
-                for index, stored_index, count, is_exact in compare_hashes(cells, donor_indices, *stored[:2]):
-                    copies.append(Copy(index, name, digest, stored.donors[stored_index], count, is_exact, is_erased))
-    return copies
+    comparisons = iterate_comparisons(layout, registry, side, feature_names, compute_hashes, donor_indices, workers)
+    return [copy for comparison in comparisons for copy in comparison.copies]
 
 
 def find_copies(

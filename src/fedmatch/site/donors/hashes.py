@@ -39,13 +39,24 @@ def hash_cells(source: CellSource, feature_names: Sequence[str], workers: Worker
     return result
 
 
+def sum_name_hashes(name_hashes: Array, donors: Array, donor_count: int) -> Array:
+    """Return the sum for each donor. Donor -1 is skipped."""
+    sums = np.zeros(donor_count + 1, np.uint64)
+    np.add.at(sums, donors, name_hashes)
+    return sums[:-1]
+
+
+def format_names_digests(sums: Array) -> list[str]:
+    return [f"{total:016x}" for total in sums.tolist()]
+
+
 def compute_names_digests(name_blocks: Iterable[Any], donors: Array, donor_count: int) -> list[str]:
     """Return a digest of each donor's names, which does not depend on their order. Donor -1 is skipped.
 
     `name_blocks` are consecutive pyarrow arrays.
     """
-    sums, start = np.zeros(donor_count + 1, np.uint64), 0
+    sums, start = np.zeros(donor_count, np.uint64), 0
     for names in name_blocks:
-        np.add.at(sums, donors[start : start + len(names)], hash_names(names))
+        sums += sum_name_hashes(hash_names(names), donors[start : start + len(names)], donor_count)
         start += len(names)
-    return [f"{total:016x}" for total in sums[:-1].tolist()]
+    return format_names_digests(sums)

@@ -4,20 +4,16 @@ Every question is an `InputError` that names the options which answer it.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
-
-from msgspec.structs import replace
 
 from fedmatch.datasets.donor_ids import normalize_id
 from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.errors import InputError
 from fedmatch.site.donors.copies import Copy
 from fedmatch.site.donors.declaration import Declaration
-from fedmatch.site.donors.records import DEFAULT_COHORT, Alias, Attribution, DonorId, describe_persons
+from fedmatch.site.donors.records import DEFAULT_COHORT, Alias, Attribution, DonorId
 from fedmatch.site.donors.registry import Registry
-
-_MAX_LISTED_FINDINGS = 5
 
 
 class SourceDonors(NamedTuple):
@@ -30,12 +26,6 @@ class SourceDonors(NamedTuple):
     """The values of the donor column; empty without one."""
     names_digests: Sequence[str]
     copies: Sequence[Copy]
-
-
-def _format_findings(findings: Iterable[str]) -> str:
-    lines = list(dict.fromkeys(findings))
-    omitted = [f"and {len(lines) - _MAX_LISTED_FINDINGS:,} more"] if len(lines) > _MAX_LISTED_FINDINGS else []
-    return "".join(f"\n  {line}" for line in (*lines[:_MAX_LISTED_FINDINGS], *omitted)) + "\n"
 
 
 def _list_own_attributions(registry: Registry, source: SourceDonors) -> list[Attribution]:
@@ -89,14 +79,19 @@ def identify_donors(
     return cohort, ids
 
 
-def create_aliases(registry: Registry, ids: dict[str, DonorId], declaration: Declaration) -> tuple[Alias, ...]:
-    """Return what the donor map adds to the registry. It may list further ids than those of the source."""
-    donor_map = {normalize_id(value): targets for value, targets in declaration.donor_map.items()}
-    if len(donor_map) < len(declaration.donor_map):
+def create_aliases(
+    registry: Registry, cohort: str, ids: dict[str, DonorId], declaration: Declaration
+) -> tuple[Alias, ...]:
+    """Return what the donor map adds to the registry. Its rows for ids that the source lacks hold for later imports."""
+    mapped_ids = {DonorId.create(cohort, value): targets for value, targets in declaration.donor_map.items()}
+    if len(mapped_ids) < len(declaration.donor_map):
         raise InputError("the donor map has an id in two spellings; give each id one spelling")
-    entries = [Alias(item, donor_map[item.normal_form]) for item in ids.values() if item.normal_form in donor_map]
-    if donor_map and not entries:
+    source_ids = {item.normal_form: item for item in ids.values()}
+    if mapped_ids and source_ids.keys().isdisjoint(item.normal_form for item in mapped_ids):
         raise InputError(f"the donor column of the donor map has none of the source's ids, {list_names(ids)}")
+    entries = [Alias(source_ids.get(item.normal_form, item), targets) for item, targets in mapped_ids.items()]
+    ranks = {item: rank for rank, item in enumerate(ids.values())}
+    entries.sort(key=lambda alias: ranks.get(alias.id, len(ranks)))
     entries = [alias for alias in entries if registry.find_persons([alias.id]) != registry.find_persons(alias.targets)]
     targets = {target for alias in entries for target in alias.targets}
     if taken_ids := [alias.id for alias in entries if registry.has_id(alias.id) or alias.id in targets]:
@@ -106,133 +101,3 @@ def create_aliases(registry: Registry, ids: dict[str, DonorId], declaration: Dec
             "state that two known ids are one person, run `fedmatch site donors link`"
         )
     return tuple(entries)
-
-
-class CopyReview:
-    """Compares the persons of each copy. `registry` already has the aliases of the source's `ids`."""
-
-    def __init__(
-        self,
-        registry: Registry,
-        source: SourceDonors,
-        ids: dict[str, DonorId],
-        unrelated_names: Iterable[str],
-        reassigns_donors: bool,
-    ) -> None:
-        self._registry, self._source, self._ids = registry, source, [ids[value] for value in source.values]
-        self._unrelated_names = set(unrelated_names).union(
-            item.dataset_name for item in registry.attributions.values() if source.dataset_name in item.unrelated_names
-        )
-        self._unchanged_indices = {
-            copy.donor_index for copy in source.copies if self._is_unchanged(copy) and not reassigns_donors
-        }
-        """Repeating them adds no overlap to those that a site from an earlier release may already have."""
-        self._copies = [
-            copy
-            for copy in source.copies
-            if (copy.is_exact or copy.dataset_name not in self._unrelated_names)
-            and (copy.is_erased or copy.donor_index not in self._unchanged_indices)
-        ]
-
-    def _is_unchanged(self, copy: Copy) -> bool:
-        """Return whether the dataset that has the name has exactly these cells, for the same persons or for none."""
-        persons = self._registry.find_persons(self._ids[copy.donor_index : copy.donor_index + 1])
-        is_current = (copy.dataset_name, copy.digest) == (self._source.dataset_name, self._source.current_digest)
-        return is_current and copy.is_exact and persons == self._get_owners(*copy[1:4])
-
-    def _get_owners(self, dataset_name: str, digest: str, value: str | None) -> frozenset[DonorId]:
-        attribution = self._registry.attributions.get((dataset_name, digest))
-        donor = attribution.donors.get(value) if attribution and value is not None else None
-        return self._registry.find_persons(donor.owner_ids if donor else ())
-
-    def _describe_copy(self, copy: Copy) -> str:
-        subject = f"donor {self._ids[copy.donor_index]}" if self._ids else "the source"
-        owners = describe_persons(self._get_owners(copy.dataset_name, copy.digest, copy.stored_donor))
-        if copy.is_erased:
-            origin = f"{owners or 'a donor'} has withdrawn from dataset {copy.dataset_name}"
-        else:
-            origin = f"dataset {copy.dataset_name} has " + (f"for {owners}" if owners else "without a donor")
-        return f"{subject} has {copy.cell_count:,} cells that {origin}"
-
-    def check_anonymous_source(self) -> None:
-        if copies := [copy for copy in self._copies if copy.is_erased or copy.stored_donor is not None]:
-            raise InputError(
-                f"a withdrawal could not find these cells:{_format_findings(map(self._describe_copy, copies))}"
-                "Name the source's donor column with --donor-column"
-            )
-
-    def check_anonymous_datasets(self, assigned_digests: Collection[str]) -> None:
-        """`assigned_digests` are the versions of the source's own name that get its donors.
-
-        With one, other names raise no question, because two copies without donors would wait for each other.
-        """
-        copies = [copy for copy in self._copies if copy.stored_donor is None and not copy.is_erased]
-        if assigned_digests:
-            name = self._source.dataset_name
-            copies = [copy for copy in copies if copy.dataset_name == name and copy.digest not in assigned_digests]
-        if copies:
-            raise InputError(
-                f"a withdrawal could not find these cells:{_format_findings(map(self._describe_copy, copies))}"
-                f"First run `fedmatch site donors assign {copies[0].dataset_name} --donor-column COLUMN`, or remove "
-                "those cells with `fedmatch site remove-dataset`"
-            )
-
-    def _is_conflict(self, copy: Copy) -> bool:
-        donor_id = self._ids[copy.donor_index]
-        if copy.is_erased and self._registry.has_withdrawn_person([donor_id]):
-            return False
-        owners = self._get_owners(copy.dataset_name, copy.digest, copy.stored_donor)
-        has_owner = copy.is_erased or copy.stored_donor is not None
-        return has_owner and owners.isdisjoint(self._registry.find_persons([donor_id]))
-
-    def check_persons(self) -> None:
-        if not (conflicts := list(filter(self._is_conflict, self._copies))):
-            return
-        raise InputError(
-            f"the site has these cells for other persons:{_format_findings(map(self._describe_copy, conflicts))}"
-            "If they are the same persons, pass their --cohort, or list the source's ids in --donor-map. If the "
-            "earlier ids were wrong, pass --reassign-donors: the stored cells then belong to the persons of this "
-            "source, and are erased if those have withdrawn"
-        )
-
-    def create_reassignments(self) -> tuple[tuple[Attribution, ...], list[str]]:
-        """Return the attributions that give each disputed donor's cells to all its copies' persons, and messages."""
-        disputed = {copy[1:4] for copy in self._copies if self._is_conflict(copy)}
-        owners: dict[tuple[str, str, str | None], set[DonorId]] = defaultdict(set)
-        for copy in self._copies:
-            if (key := (copy.dataset_name, copy.digest, copy.stored_donor)) in disputed:
-                owners[key].add(self._ids[copy.donor_index])
-        attributions: dict[tuple[str, str], Attribution] = {}
-        notes = []
-        for (name, digest, value), ids in owners.items():
-            attribution = attributions.get((name, digest)) or self._registry.attributions.get((name, digest))
-            if attribution and value is not None and value in attribution.donors:
-                donor = replace(attribution.donors[value], reassigned_ids=tuple(sorted(ids)))
-                attributions[name, digest] = replace(attribution, donors=attribution.donors | {value: donor})
-                notes.append(f"The cells of {value!r} in dataset {name} now belong to {describe_persons(ids)}.")
-        return tuple(attributions.values()), list(dict.fromkeys(notes))
-
-    def check_cell_names(self, registry: Registry) -> None:
-        """Cell names survive a change of the values, but unrelated files can also number their cells alike.
-
-        `registry` has the reassignments too.
-        """
-        owners: dict[tuple[str, str], set[DonorId]] = defaultdict(set)
-        for attribution in registry.attributions.values():
-            for donor in attribution.donors.values() if attribution.dataset_name not in self._unrelated_names else ():
-                owners[donor.names_digest, attribution.dataset_name] |= registry.find_persons(donor.owner_ids)
-        findings = [
-            (name, f"donor {item} has the cell names that dataset {name} has for {describe_persons(persons)}")
-            for name in dict.fromkeys(name for _, name in owners)
-            for index, (item, digest) in enumerate(zip(self._ids, self._source.names_digests, strict=True))
-            if index not in self._unchanged_indices
-            if (persons := owners.get((digest, name))) and persons.isdisjoint(registry.find_persons([item]))
-            if not (registry.has_withdrawn_person([item]) and persons <= registry.withdrawn_persons)
-        ]
-        if findings:
-            options = " ".join(f"--unrelated-to {name}" for name in dict(findings))
-            raise InputError(
-                f"these may be the cells of known persons:{_format_findings(text for _, text in findings)}"
-                "If they are, pass their --cohort, or list the source's ids in --donor-map. If the names are equal by "
-                f"chance, as row numbers can be, pass {options}"
-            )

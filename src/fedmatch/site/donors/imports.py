@@ -1,7 +1,8 @@
 """The registry's part in an import: it asks before any cell is stored, and records the answers with the dataset."""
 
-from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,12 +14,14 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.datasets.store.manifest import Batch, Manifest, Partition
 from fedmatch.errors import InputError
-from fedmatch.site.donors.assignment import assign_rows
+from fedmatch.site.donors.assignment import assign_cells
 from fedmatch.site.donors.columns import check_other_columns
-from fedmatch.site.donors.copies import find_copies
 from fedmatch.site.donors.declaration import Declaration
-from fedmatch.site.donors.hashes import compute_names_digests
-from fedmatch.site.donors.identification import CopyReview, SourceDonors, create_aliases, identify_donors
+from fedmatch.site.donors.hashes import format_names_digests, sum_name_hashes
+from fedmatch.site.donors.identification import SourceDonors, create_aliases, identify_donors
+from fedmatch.site.donors.joins import JoinedSource, hash_cell_names
+from fedmatch.site.donors.overlap import Overlap, find_overlap
+from fedmatch.site.donors.reassignment import Reassignment, reassign_cells
 from fedmatch.site.donors.records import (
     DEFAULT_COHORT,
     Attribution,
@@ -29,15 +32,24 @@ from fedmatch.site.donors.records import (
     RowDonors,
 )
 from fedmatch.site.donors.registry import read_registry
+from fedmatch.site.donors.review import CopyReview
+from fedmatch.site.donors.rows import list_row_records, read_remaining_mask
 from fedmatch.site.donors.tokens import compute_donor_token, select_reported_ids
-from fedmatch.site.storage.catalog import Registration
-from fedmatch.site.storage.datasets import list_stored_directories, open_dataset
+from fedmatch.site.storage.catalog import Registration, list_all_registrations
+from fedmatch.site.storage.datasets import list_stored_directories, lock_withdrawals
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import write_tombstone
 
 
+class ImportKind(NamedTuple):
+    is_addition: bool = False
+    is_synthetic: bool = False
+    has_same_files: Callable[[Batch], bool] = lambda batch: False
+    """Whether the source has a file with which a stored batch is compared."""
+
+
 class DonorAdmission:
-    """One attempt to register a version of the dataset `name`, which follows `current`. Only `commit` writes."""
+    """One attempt to register a version of the dataset `name`, which follows `current`. Only the commits write."""
 
     def __init__(
         self, layout: SiteLayout, name: str, current: Registration | None, declaration: Declaration | None = None
@@ -50,16 +62,49 @@ class DonorAdmission:
         """The attribution of the new version, without its digest and tokens."""
         self._reported_ids: tuple[DonorId, ...] = ()
         self._source_donors: dict[str, Donor] = {}
-        self._assigned_rows: list[RowDonors] = []
+        self._reassignments: list[Reassignment] = []
+        self._assignments: list[Reassignment] = []
+        """Those of the earlier versions without donors."""
+        self._is_examined = False
+        self.repeated_batches: dict[str, frozenset[int]] = {}
+        """See `Overlap`."""
+        self.added_values: set[str] | None = None
+        """The source's donors with a cell that the dataset has never had. None if that is unknown."""
         self.notes: list[str] = []
 
     def _get_current_attribution(self) -> Attribution:
         key = self._name, self._current.info.digest if self._current else ""
-        return self._registry.attributions.get(key) or Attribution(*key, DEFAULT_COHORT, {})
+        return self._stored.attributions.get(key) or Attribution(*key, DEFAULT_COHORT, {})
 
-    def examine_source(self, source: CellSource, donor_column: str | None, workers: Workers) -> frozenset[str]:
+    def _find_overlap(
+        self, source: CellSource, indices: Array, values: Sequence[str], workers: Workers, kind: ImportKind
+    ) -> tuple[SourceDonors, Overlap]:
+        def is_join_needed(version: Registration) -> bool:
+            if (version.info.name, version.info.digest) in self._stored.attributions:
+                return self._declaration.reassigns_donors
+            return bool(values) and version.info.name == self._name
+
+        digest, name_hashes = self._current.info.digest if self._current else None, hash_cell_names(source)
+        has_unrelated_names = kind.is_synthetic or self._name in self._declaration.unrelated_names
+        joined = JoinedSource(
+            self._name,
+            name_hashes,
+            source.has_positional_names,
+            indices,
+            values,
+            kind.is_addition,
+            has_unrelated_names,
+            kind.has_same_files,
+        )
+        overlap = find_overlap(self._layout, self._stored, source, joined, digest, is_join_needed, workers)
+        digests = format_names_digests(sum_name_hashes(name_hashes, indices, len(values))) if values else []
+        return SourceDonors(self._name, digest, values, digests, overlap.copies), overlap
+
+    def examine_source(
+        self, source: CellSource, donor_column: str | None, workers: Workers, kind: ImportKind | None = None
+    ) -> frozenset[str]:
         """Raise `InputError` for an open question. Return the values of `donor_column` whose cells must be omitted."""
-        declaration, stored = self._declaration, self._stored
+        declaration, stored, kind, self._is_examined = self._declaration, self._stored, kind or ImportKind(), False
         if donor_column is None and (declaration.cohort or declaration.donor_map or declaration.reassigns_donors):
             raise InputError("--cohort, --donor-map and --reassign-donors require --donor-column")
         if not source.cell_count:
@@ -67,68 +112,103 @@ class DonorAdmission:
         indices, values = (
             read_donors(source, donor_column) if donor_column else (np.zeros(source.cell_count, np.int32), ())
         )
-        digests = compute_names_digests(source.iterate_cell_names(), indices, len(values)) if values else []
-        copies = find_copies(self._layout, stored, source, indices, workers)
-        donors = SourceDonors(self._name, self._current.info.digest if self._current else None, values, digests, copies)
+        donors, overlap = self._find_overlap(source, indices, values, workers, kind)
+        self.repeated_batches = overlap.repeated_batches
         cohort, ids = identify_donors(stored, donors, declaration)
-        self._add_ids(ids)
-        unrelated_names = tuple(sorted({*declaration.unrelated_names, *self._attribution.unrelated_names}))
+        self._add_ids(cohort, ids)
+        unrelated_names = {*declaration.unrelated_names, *set(self._attribution.unrelated_names) - {self._name}}
         review = CopyReview(self._registry, donors, ids, unrelated_names, declaration.reassigns_donors)
         if donor_column is None:
             review.check_anonymous_source()
             check_other_columns(self._registry, source, None, indices == 0, unrelated_names)
             return frozenset()
-        versions = self._current.list_versions() if self._current else []
-        anonymous_versions = (item for item in versions if (self._name, item.info.digest) not in stored.attributions)
-        self._assigned_rows = list(assign_rows(self._layout, anonymous_versions, source, indices, values, workers))
-        review.check_anonymous_datasets({item.digest for item in self._assigned_rows})
-        if declaration.reassigns_donors:
-            self._reassign_donors(review)
-        else:
+        anonymous_joins = [join for key, join in overlap.joins.items() if key not in stored.attributions]
+        review.check_anonymous_datasets(is_assignment=bool(anonymous_joins))
+        if not declaration.reassigns_donors:
             review.check_persons()
+        review.check_returning_cells(stored, declaration, kind.is_addition)
+        if declaration.reassigns_donors:
+            self._reassign_donors(review, overlap, [ids[value] for value in values])
         review.check_cell_names(self._registry)
         self._source_donors = {
-            value: Donor(ids[value], value, "", digests[index]) for index, value in enumerate(values)
+            value: Donor(ids[value], value, "", donors.names_digests[index]) for index, value in enumerate(values)
         }
         omitted = {value: item for value, item in ids.items() if self._registry.has_withdrawn_person([item])}
         is_kept = np.array([value not in omitted for value in values])[indices]
         check_other_columns(self._registry, source, donor_column, is_kept, unrelated_names)
-        omitted_ids = tuple(dict.fromkeys((*self._attribution.omitted_ids, *omitted.values())))
         self._attribution = replace(
             self._attribution,
             cohort=cohort,
-            omitted_ids=omitted_ids,
-            unrelated_names=unrelated_names,
+            omitted_ids=tuple(dict.fromkeys((*self._attribution.omitted_ids, *omitted.values()))),
+            unrelated_names=tuple(sorted(unrelated_names - {self._name})),
             donor_column=donor_column,
+            rows_digest="",
         )
+        assignments = (
+            assign_cells(self._layout, self._registry, self._attribution, join, [ids[value] for value in values])
+            for join in anonymous_joins
+        )
+        self._assignments = list(filter(None, assignments))
+        if overlap.added_indices is not None:
+            self.added_values = {values[index] for index in overlap.added_indices - review.list_returning_indices()}
+        self.notes += [note for item in self._assignments for note in item.notes]
         self.notes += [f"Left out the withdrawn donor {value!r}." for value in omitted]
         if declaration.cohort or declaration.donor_map:  # The counts show a misspelled cohort or id.
             persons = self._registry.find_persons(ids.values())
             known_count = sum(map(stored.has_id, persons))
             self.notes.append(f"The source has {known_count:,} known and {len(persons) - known_count:,} new person(s).")
+        self._is_examined = True
         return frozenset(omitted)
 
     def _update_entry(self, entry: RegistryEntry) -> None:
         self._entry, self._registry = entry, self._stored.add_entry(entry, PersonWithdrawal(self._reported_ids))
 
-    def _add_ids(self, ids: dict[str, DonorId]) -> None:
-        aliases = create_aliases(self._stored, ids, self._declaration)
-        declared_ids = dict.fromkeys([*(target for alias in aliases for target in alias.targets), *ids.values()])
+    def _add_ids(self, cohort: str, ids: dict[str, DonorId]) -> None:
+        aliases = create_aliases(self._stored, cohort, ids, self._declaration)
+        targets = (target for alias in aliases for target in alias.targets)
+        declared_ids = dict.fromkeys([*targets, *ids.values(), *(alias.id for alias in aliases)])
         new_ids = tuple(item for item in declared_ids if not self._stored.has_id(item))
         self._reported_ids = tuple(select_reported_ids(self._layout, self._stored.reported_keys, new_ids))
         self._update_entry(RegistryEntry(self._stored.next_serial_number, new_ids, aliases))
-        self.notes = []
+        self._reassignments, self.notes = [], []
 
-    def _reassign_donors(self, review: CopyReview) -> None:
-        attributions, self.notes = review.create_reassignments()
-        if attributions:
-            self._update_entry(replace(self._entry, attributions=attributions, generation=self._stored.generation + 1))
+    def _reassign_donors(self, review: CopyReview, overlap: Overlap, ids: Sequence[DonorId]) -> None:
+        stored_keys = {(item.info.name, item.info.digest) for item in list_all_registrations(self._layout)}
+        conflict_keys = {copy[1:3] for copy in review.list_conflicts() if not copy.is_erased}
+        own_keys = {key for key in stored_keys if key[0] == self._name and key in self._stored.attributions}
+        for name, digest in sorted(conflict_keys.union(own_keys if conflict_keys else ()) - overlap.joins.keys()):
+            raise InputError(
+                f"version {digest[:12]} of dataset {name} cannot be read, so its ids would stay wrong; follow the "
+                f"advice of `fedmatch site datasets`, or run `fedmatch site remove-dataset {digest}`"
+            )
+        for key, join in overlap.joins.items():
+            if (attribution := self._registry.attributions.get(key)) and (
+                review.is_related(key[0]) or key in conflict_keys
+            ):
+                exact = {
+                    copy.stored_donor: copy.donor_index for copy in overlap.copies if copy.is_exact and copy[1:3] == key
+                }
+                is_remaining = read_remaining_mask(self._layout, join.version)
+                self._reassignments += filter(
+                    None, [reassign_cells(self._registry, attribution, join, ids, is_remaining, exact)]
+                )
+        entry = replace(self._entry, attributions=tuple(item.attribution for item in self._reassignments))
+        whole = review.reassign_whole_donors(
+            self._stored.add_entry(entry, PersonWithdrawal(self._reported_ids)), stored_keys
+        )
+        self.notes = list(dict.fromkeys(note for item in self._reassignments for note in item.notes))
+        names = sorted({item.dataset_name for item in whole})
+        self.notes += [f"The ids of erased or equally named cells of dataset {name} are corrected." for name in names]
+        if attributions := (*entry.attributions, *whole):
+            self._update_entry(replace(entry, attributions=attributions, generation=self._stored.generation + 1))
+        else:
+            self.notes.append("No stored cell was found under another person's id, so none was reassigned.")
 
     def _collect_donors(self, manifest: Manifest, imported_batches: Collection[Batch]) -> dict[str, Donor]:
         """Return the donors of `manifest` who have not withdrawn. The other batches are those of `current`."""
         earlier, registry, donors = self._get_current_attribution(), self._registry, dict[str, Donor]()
         erased = {
-            value for item in registry.dataset_withdrawals if item.digest == earlier.digest for value in item.donors
+            value for item in self._stored.dataset_withdrawals if item.digest == earlier.digest for value in item.donors
         }
         for batch in manifest.batches:
             is_imported = batch in imported_batches
@@ -159,31 +239,36 @@ class DonorAdmission:
         manifest = manifest.select_partitions(lambda partition: partition.donor in donors).map_partitions(
             label_partition
         )
-        file_names = defaultdict[str | None, list[str]](list)
+        file_names, counts = manifest.group_file_names(), Counter[str | None]()
         for partition in manifest.partitions:
-            file_names[partition.donor] += partition.values_name, partition.annotations_name
+            counts[partition.donor] += partition.cell_count
         donors = {
-            value: replace(donor, person_key=keys[value], file_names=tuple(file_names[value]))
+            value: replace(donor, person_key=keys[value], file_names=file_names[value], cell_count=counts[value])
             for value, donor in donors.items()
         }
         self._attribution = replace(self._attribution, donors=donors)
         return manifest
+
+    def list_lacking_ids(self) -> list[DonorId]:
+        """Return the persons of the current version who have not withdrawn, and have no cell in the new one."""
+        key, registry = (self._name, self._current.info.digest if self._current else ""), self._registry
+        old, new = (
+            registry.find_persons(item for donor in attribution.donors.values() for item in donor.owner_ids)
+            for attribution in (registry.attributions.get(key, self._attribution), self._attribution)
+        )
+        return sorted(old - new - registry.withdrawn_persons)
 
     def is_current(self) -> bool:
         """Return whether the registry is still the one that the decisions rest on. Otherwise, start again."""
         registry = read_registry(self._layout)
         return (registry.entries, registry.withdrawals) == (self._stored.entries, self._stored.withdrawals)
 
-    def _create_attribution(self, dataset: PreparedDataset, donors: dict[str, Donor]) -> Attribution:
+    def _create_attribution(self, dataset: PreparedDataset) -> Attribution:
         donors = {
-            value: replace(donor, token=compute_donor_token(dataset.secret, value)) for value, donor in donors.items()
+            value: replace(donor, token=compute_donor_token(dataset.secret, value))
+            for value, donor in self._attribution.donors.items()
         }
-        return replace(self._attribution, digest=dataset.digest, donors=donors)
-
-    def _create_assignment(self, rows: RowDonors) -> Attribution:
-        values = [rows.values[index] for index in np.unique(rows.indices) if index >= 0]
-        donors = {value: self._source_donors[value] for value in values}
-        return self._create_attribution(open_dataset(self._layout, rows.digest), donors)
+        return replace(self._attribution, digest=dataset.digest, donors=donors, rows_digest="")
 
     def _check_reported_keys(self, attributions: Collection[Attribution]) -> None:
         """Refuse what would bring back a withdrawn donor of a dataset whose donors a restore has lost."""
@@ -196,23 +281,44 @@ class DonorAdmission:
                 "`fedmatch site donors assign` for it with the original --donor-column, or remove that dataset"
             )
 
-    def commit(self, dataset: PreparedDataset, manifest: Manifest, get_partition_indices: Callable[[], Array]) -> None:
-        """Attribute the cells of `dataset`. Call it with `lock_withdrawals` held, before writing its registration."""
-        if manifest.donor_column is None:
-            self._check_reported_keys(())
-            return
-        donors, row_donors = self._attribution.donors, list(self._assigned_rows)
-        attributions = [*map(self._create_assignment, row_donors), self._create_attribution(dataset, donors)]
-        self._check_reported_keys(attributions)
-        if attributions[-1] == self._registry.attributions.get((self._name, dataset.digest)):
-            attributions.pop()
-        elif len({donor.person_key for donor in donors.values()}) < len(donors):
-            values = [item.donor or "" for item in manifest.partitions]
-            row_donors.append(RowDonors.create(self._name, dataset.digest, get_partition_indices(), values))
-        for record in row_donors:
+    def _write_entry(self, records: Iterable[RowDonors], attributions: Iterable[Attribution] = ()) -> None:
+        for record in (*(item.row_donors for item in self._reassignments), *records):
             write_tombstone(self._layout, record)
         if self._reported_ids:
             write_tombstone(self._layout, PersonWithdrawal(self._reported_ids))
         entry = replace(self._entry, attributions=(*self._entry.attributions, *attributions))
         if entry.attributions or entry.new_ids:
             write_tombstone(self._layout, entry)
+
+    def commit_erasures(self, report_note: Callable[[str], None]) -> bool:
+        """After a refusal of the new version, commit the reassignments if they give a cell to a withdrawn person.
+
+        Return False if the registry has changed meanwhile, so that the attempt has to be repeated.
+        """
+        has_erasure = set(self._registry.dataset_withdrawals) - set(self._stored.dataset_withdrawals)
+        if self._is_examined and self._entry.attributions and has_erasure:
+            with lock_withdrawals(self._layout):
+                if not self.is_current():
+                    return False
+                self._write_entry(())
+            for note in dict.fromkeys(note for item in self._reassignments for note in item.notes):
+                report_note(note)
+        return True
+
+    def commit(self, dataset: PreparedDataset, manifest: Manifest, get_partition_indices: Callable[[], Array]) -> None:
+        """Attribute the cells of `dataset`. Call it with `lock_withdrawals` held, before writing its registration."""
+        if manifest.donor_column is None:
+            self._check_reported_keys(())
+            return
+        attribution, records = self._create_attribution(dataset), [item.row_donors for item in self._assignments]
+        attributions = [item.attribution for item in self._assignments]
+        self._check_reported_keys([*attributions, attribution])
+        donors, earlier = attribution.donors, self._registry.attributions.get((self._name, dataset.digest))
+        has_shared_keys = len({donor.person_key for donor in donors.values()}) < len(donors)
+        is_reassigned = bool(earlier and earlier.rows_digest)
+        if has_shared_keys or is_reassigned or list_row_records(self._layout, self._name, dataset.digest):
+            positions = {value: index for index, value in enumerate(donors)}
+            table = np.array([positions[item.donor or ""] for item in manifest.partitions], np.int32)
+            attribution, record = attribution.attach_rows(table[get_partition_indices()])
+            records += [record] * (attribution != earlier)
+        self._write_entry(records, attributions + [attribution] * (attribution != earlier))

@@ -12,6 +12,7 @@ import numpy as np
 from fedmatch.arrays import Array, Arrays, decode_arrays, encode_arrays
 from fedmatch.datasets.donor_ids import normalize_id
 from fedmatch.protocol.restrictions import WithdrawalKey
+from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.storage.tombstones import Tombstone
 
 DEFAULT_COHORT = "default"
@@ -50,7 +51,7 @@ class Alias(msgspec.Struct, frozen=True):
 
 
 class Donor(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The cells with one value of a dataset's donor column."""
+    """The cells with one value of a dataset's donor column, or the part of them that a correction has split off."""
 
     id: DonorId
     person_key: str
@@ -63,6 +64,8 @@ class Donor(msgspec.Struct, frozen=True, omit_defaults=True):
     """The file names of the partitions, so that a withdrawal finds them after the loss of the catalog."""
     reassigned_ids: tuple[DonorId, ...] = ()
     """The ids to which the cells belong instead, by a later import with `--reassign-donors`."""
+    cell_count: int = 0
+    """0 if it is unknown, as up to release 0.5.0."""
 
     @property
     def owner_ids(self) -> tuple[DonorId, ...]:
@@ -83,9 +86,19 @@ class Attribution(msgspec.Struct, frozen=True, omit_defaults=True):
     unrelated_names: tuple[str, ...] = ()
     """The datasets whose equal cells or cell names are, by the steward's declaration, those of other persons."""
     donor_column: str | None = None
+    rows_digest: str = ""
+    """The `content_digest` of its `RowDonors`. Releases up to 0.5.0 stored none."""
 
     def list_ids(self) -> list[DonorId]:
         return [*self.omitted_ids, *(donor.id for donor in self.donors.values())]
+
+    def attach_rows(self, indices: Array, is_remaining: Array | None = None) -> tuple["Attribution", "RowDonors"]:
+        """Return it with a new record, in which the input rows that `is_remaining` have the `indices` into `donors`."""
+        if is_remaining is not None:
+            indices, remaining_indices = np.full(len(is_remaining), -1, np.int32), indices
+            indices[is_remaining] = remaining_indices
+        record = RowDonors.create(self.dataset_name, self.digest, indices, list(self.donors))
+        return msgspec.structs.replace(self, rows_digest=record.content_digest), record
 
 
 class RegistryEntry(Tombstone, frozen=True):
@@ -162,6 +175,10 @@ class RowDonors(Tombstone, frozen=True):
     @classmethod
     def create(cls, dataset_name: str, digest: str, indices: Array, values: Sequence[str]) -> Self:
         return cls(dataset_name, digest, tuple(values), zlib.compress(indices.astype("<i4").tobytes()))
+
+    @property
+    def content_digest(self) -> str:
+        return compute_digest(msgspec.json.encode(self.values) + self.compressed_indices)
 
     @property
     def indices(self) -> Array:

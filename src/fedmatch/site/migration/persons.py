@@ -164,18 +164,3 @@ def attribute_versions(
         for line in describe_links(read_registry(layout), aliases, {item.cohort for item in attributions.values()}):
             _LOGGER.warning("%s", line)
     return bool(attributions)
-
-
-def suspect_unattributed_versions(layout: SiteLayout) -> None:
-    """A version whose donors cannot be read may hold each person that the other versions of its name have."""
-    registry = read_registry(layout)
-    add_suspicions(
-        layout,
-        (
-            Suspicion(donor.id, None, *_get_key(version))
-            for version in list_all_registrations(layout)
-            if version.options.donor_column and _get_key(version) not in registry.attributions
-            for attribution in registry.list_attributions(version.info.name)
-            for donor in attribution.donors.values()
-        ),
-    )

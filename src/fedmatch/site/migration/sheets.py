@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fedmatch.datasets.prepared import write_edited_manifest
 from fedmatch.datasets.sources.base import Sample
+from fedmatch.datasets.store.manifest import erase_sample
 from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset
 from fedmatch.errors import InputError
 from fedmatch.site.donors.registry import list_withdrawals
@@ -32,7 +33,7 @@ def remove_samples_from_datasets(layout: SiteLayout) -> None:
 
 
 def _erase_rows(layout: SiteLayout, version: Registration) -> Registration:
-    """Blank the rows of the files without a remaining cell, except in the columns that select the cells."""
+    """Blank the rows of the files without a remaining cell, except for the values that select the cells."""
     options, digest = version.options.source, version.info.digest
     version = replace(version, predecessors=tuple(_erase_rows(layout, item) for item in version.predecessors))
     if not (any(sample.annotations for sample in options.samples) and list_withdrawals(layout, digest)):
@@ -40,18 +41,14 @@ def _erase_rows(layout: SiteLayout, version: Registration) -> Registration:
     with LAZY_IMPORT_LOCK:
         import pyarrow.compute as pc  # A serving site does not need it otherwise.
 
-    kept_columns = {version.options.donor_column, *(exclusion.column for exclusion in options.exclusions)}
-
-    def erase_sample(sample: Sample) -> Sample:
+    def erase_row(sample: Sample) -> Sample:
         if len(options.samples) == 1 or pc.any(pc.starts_with(names, f"{sample.name}_")).as_py():
             return sample
-        return replace(
-            sample, annotations={key: text * (key in kept_columns) for key, text in sample.annotations.items()}
-        )
+        return erase_sample(sample, {version.options.donor_column}, options.exclusions)
 
     with suppress(DamagedDatasetError):
         names = open_dataset(layout, digest).read_cell_names()
-        options = replace(options, samples=tuple(map(erase_sample, options.samples)))
+        options = replace(options, samples=tuple(map(erase_row, options.samples)))
     return replace(version, options=replace(version.options, source=options))
 
 

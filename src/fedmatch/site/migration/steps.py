@@ -16,6 +16,7 @@ from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.migration.blocks import list_due_searches
 from fedmatch.site.migration.checksums import add_dataset_checksums, add_new_copies, seal_audit_segments
 from fedmatch.site.migration.donors import may_gain_donors
+from fedmatch.site.migration.partitions import align_versions, assign_versions
 from fedmatch.site.migration.sheets import remove_samples_from_datasets
 from fedmatch.site.migration.withdrawals import complete_deferred_searches, complete_requests, enter_old_withdrawals
 from fedmatch.site.state import kinds
@@ -94,10 +95,9 @@ def _migrate_persons(
         if compared_keys or any(may_gain_donors(registry, version) for version in versions):
             with LAZY_IMPORT_LOCK:
                 from fedmatch.datasets.preparation.workers import Workers
-                from fedmatch.site.migration.persons import attribute_versions, suspect_unattributed_versions
+                from fedmatch.site.migration.persons import attribute_versions
 
             is_changed = attribute_versions(layout, compared_keys, named_values, Workers(thread_count))
-            suspect_unattributed_versions(layout)
         is_changed |= complete_requests(layout)
         is_changed |= enter_old_withdrawals(layout)
         complete_deferred_searches(layout)
@@ -116,7 +116,9 @@ def migrate_site(layout: SiteLayout, named_values: Collection[str] = (), *, thre
         imported_keys = _import_versions(layout, thread_count := thread_count or count_cores())
         with _log_failure("remove the sample sheets from the prepared datasets"):
             remove_samples_from_datasets(layout)
-        if _migrate_persons(layout, imported_keys, named_values, thread_count):
+        is_changed = _migrate_persons(layout, imported_keys, named_values, thread_count)
+        assign_versions(layout, thread_count, needs_column=True)
+        if align_versions(layout, thread_count) or is_changed:
             with _log_failure("complete the erasures"):
                 complete_erasures(layout)
 

@@ -75,7 +75,8 @@ class Registration(msgspec.Struct, frozen=True):
         """The state changes with every import of other content, and with every write to a source file."""
         batches = self.manifest.batches if self.manifest else ()
         paths = [Path(file.path) for batch in batches for file in batch.origin.files]
-        return read_state(paths, self.manifest.list_file_names() if self.manifest else None)
+        unusable_columns = [name for batch in batches for name in batch.unreadable_columns]
+        return read_state(paths, [*self.manifest.list_file_names(), *unusable_columns] if self.manifest else None)
 
     def list_versions(self) -> list["Registration"]:
         """Return the predecessors and then this registration, none of them with predecessors of its own."""

@@ -43,12 +43,12 @@ def _has_imported_content(layout: SiteLayout, file: SourceFile) -> bool:
 
 def check_source_is_unchanged(layout: SiteLayout, version: Registration) -> None:
     """Raise `InputError` if a source file or a sample sheet of `version` exists and has other bytes."""
-    for index, origin in enumerate(version.list_origins()):
+    for origin in version.list_origins():
         for file in filter(_is_present, origin.files):
             if not _has_imported_content(layout, file):
                 raise InputError(
                     f"{file.path} has changed since it was imported as dataset {version.info.name}. Repeat `fedmatch "
-                    f"site prepare{' --add' * bool(index)}` to take over the edits, or keep the imported cells with "
+                    "site prepare`, without --add, to take over the edits, or keep the imported cells with "
                     f"`fedmatch site detach-source {version.info.name}`"
                 )
 
@@ -102,7 +102,7 @@ def list_reimportable_names(layout: SiteLayout) -> set[str]:
 
 
 def detach_batch(batch: Batch) -> Batch:
-    return replace(batch, origin=replace(batch.origin, files=(), interpretation=None))
+    return replace(batch, origin=replace(batch.origin, files=()))
 
 
 def detach_source(layout: SiteLayout, name: str) -> None:

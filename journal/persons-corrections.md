@@ -1,0 +1,42 @@
+# Rules for imports and corrections
+
+**Problem.** Release 0.5.0 could share excluded cells, drop a batch, erase the wrong person and import a withdrawn one, all
+without a fault. Its model test shared the code's assumptions: unique paths, whole swaps, repeated options and no exclusion.
+`tests/site/donors/histories.py` knows only each cell's specimen and each specimen's person, and follows the remedies of refusals.
+
+## The rules
+
+1. **Declarations belong to the name, and only accumulate:** exclusions, dropped columns and the rows of a map.
+2. **Only the steward replaces or detaches a batch.** `--add` never drops a cell, and a file feeds one attached batch.
+3. **A correction changes exactly the cells that it shows.**
+4. **Unknown never means that there is nothing to erase.**
+
+## Which cells are the same
+
+| Evidence | Where it counts | Why not elsewhere |
+|---|---|---|
+| Name and informative values | Everywhere, except for row numbers alone | Two large tables of low counts have a few equal rows at equal positions |
+| Values alone | Between two donors that share most cells, or in a batch that has such donors | Unrelated low counts match by chance |
+| Name alone | In a batch that the source replaces, if most names are common and no values contradict them | Barcodes repeat between libraries |
+| A donor's whole set of row numbers | In the batch of the same attached file, if no values are equal | Equal sizes are common |
+
+A source that was moved and requantified is therefore recognised by its names and ids. With row numbers it is not recognised,
+and is refused as another source.
+
+## A swap that also drops cells
+
+| Option | Result |
+|---|---|
+| Give the whole id to the persons of its joined cells, as 0.5.0 did | Other batches of the id are given away, and dropped cells can have the wrong person |
+| Make the whole id a pool of the old and the new persons | One withdrawal erases both persons from the earlier version |
+| Refuse | The steward cannot correct a file that has also changed |
+| **Split the id** | Joined cells get their person. Only the dropped ones form a pool |
+
+The registry and the catalog cannot be written in one step. The registry comes first, with each row's donor, and is the truth.
+`commands/partitions.py` then writes the partitions again. A donor's `cell_count` shows without reading a file whether that is
+pending, so every command and every start completes it. The same step partitions a version that was prepared without donors.
+
+## Labels of earlier versions
+
+Copying corrected labels by cell name would leave the dropped cells with labels of the old vocabulary, in the same column. An
+earlier version therefore takes over a whole import or nothing, and refuses a column that has changed.

@@ -1,0 +1,235 @@
+"""Finds, cell by cell, which cells of a source the site's datasets already have.
+
+A stored cell is the source's cell if they have
+1. the same name and the same informative values;
+2. the same informative values, which no other cell of the source has, and their donors are a `Copy`;
+3. the same name, if the source repeats the cell's batch and no values contradict the names.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
+from fedmatch.arrays import Array, list_ranges
+from fedmatch.datasets.donor_ids import normalize_id
+from fedmatch.datasets.sources.base import CellSource
+from fedmatch.datasets.sources.cell_names import hash_names
+from fedmatch.datasets.store.manifest import Batch
+from fedmatch.datasets.verified import DamagedDatasetError
+from fedmatch.site.donors.copies import Comparison, Copy
+from fedmatch.site.donors.hashes import CellHashes, sum_name_hashes
+from fedmatch.site.donors.rows import read_remaining_mask
+from fedmatch.site.storage.catalog import Registration
+from fedmatch.site.storage.cells import open_cells
+from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.layout import SiteLayout
+
+_MAX_SLICE_SIZE = 2**22
+"""Bounds the memory of a join, which takes the keys in slices by their remainder."""
+_BLOCK_CELL_COUNT = 2**18
+
+
+class JoinedSource(NamedTuple):
+    dataset_name: str
+    name_hashes: Array
+    has_positional_names: bool
+    donor_indices: Array
+    values: Sequence[str]
+    """The values of the donor column; empty without one."""
+    is_addition: bool = False
+    has_unrelated_names: bool = False
+    """Whether the steward has stated that its cell names equal those of its own dataset only by chance."""
+    has_same_files: Callable[[Batch], bool] = lambda batch: False
+
+
+class Join(NamedTuple):
+    """The arrays have an element for each cell of `version` that is not erased, in input order."""
+
+    version: Registration
+    stored_values: Sequence[str | None]
+    stored_donors: Array
+    source_donors: Array
+    """The donor's index in the source, or -1 if the source lacks the cell."""
+    batch_ranges: list[slice]
+    repeated_batches: frozenset[int]
+
+    def count_pairs(self, cells: slice = slice(None)) -> dict[tuple[int, int], int]:
+        """Return the number of `cells` by their index in `stored_values` and their element of `source_donors`."""
+        counts: dict[tuple[int, int], int] = {}
+        stored, source = self.stored_donors[cells], self.source_donors[cells]
+        for block in list_ranges(len(stored), _BLOCK_CELL_COUNT):
+            codes = (stored[block].astype(np.int64) << 32) + source[block] + 1
+            for code, count in zip(*(item.tolist() for item in np.unique(codes, return_counts=True)), strict=True):
+                pair = code >> 32, (code & 0xFFFFFFFF) - 1
+                counts[pair] = counts.get(pair, 0) + count
+        return counts
+
+    def list_copies(self) -> list[Copy]:
+        info = self.version.info
+        return [
+            Copy(index, info.name, info.digest, self.stored_values[stored_index], count, False, False)
+            for (stored_index, index), count in self.count_pairs().items()
+            if min(index, stored_index) >= 0
+        ]
+
+
+def hash_cell_names(source: CellSource) -> Array:
+    hashes, start = np.empty(source.cell_count, np.uint64), 0
+    for names in source.iterate_cell_names():
+        hashes[start : start + len(names)] = hash_names(names)
+        start += len(names)
+    return hashes
+
+
+def join_keys(keys: Array, other_keys: Array) -> Array:
+    """Return for each of `other_keys` the index of the only equal one of `keys`, or -1. The key 0 equals none."""
+    indices = np.full(len(other_keys), -1, np.int32)
+    slice_count = (len(keys) + len(other_keys)) // _MAX_SLICE_SIZE + 1
+    for remainder in range(slice_count):
+        rows, other_rows = (np.flatnonzero(item % np.uint64(slice_count) == remainder) for item in (keys, other_keys))
+        rows, other_rows = rows[np.argsort(keys[rows])], other_rows[np.argsort(other_keys[other_rows])]
+        sorted_keys, queries = keys[rows], other_keys[other_rows]
+        starts = np.searchsorted(sorted_keys, queries)
+        is_found = (np.searchsorted(sorted_keys, queries, side="right") - starts == 1) & (queries != 0)
+        indices[other_rows[is_found]] = rows[starts[is_found]]
+    return indices
+
+
+class CellMatches(NamedTuple):
+    """For each stored cell, the row of the source that has its name or its values, or -1."""
+
+    by_name: Array
+    by_values: Array
+    is_equal: Array
+    """Whether the row `by_name` has the cell's values."""
+
+    @classmethod
+    def find(cls, name_hashes: Array, hashes: CellHashes, stored_names: Array, stored_hashes: Array) -> "CellMatches":
+        is_identical = np.array_equal(name_hashes, stored_names)
+        by_name = np.arange(len(stored_names), dtype=np.int32) if is_identical else join_keys(name_hashes, stored_names)
+        is_equal = (by_name >= 0) & (hashes.hashes[by_name] == stored_hashes)
+        by_values = np.full(len(by_name), -1, np.int32)
+        if not is_equal.all():
+            by_values[~is_equal] = join_keys(hashes.hashes * hashes.is_informative, stored_hashes[~is_equal])
+        return cls(by_name, by_values, is_equal)
+
+
+def _list_batch_ranges(version: Registration, cell_count: int) -> list[tuple[slice, Batch | None]]:
+    if version.manifest is None or version.manifest.cell_count != cell_count:
+        return [(slice(0, cell_count), None)]
+    ranges: list[tuple[slice, Batch | None]] = []
+    for batch in version.manifest.batches:
+        start = ranges[-1][0].stop if ranges else 0
+        ranges.append((slice(start, start + sum(item.cell_count for item in batch.partitions)), batch))
+    return ranges
+
+
+def _iterate_name_hashes(
+    layout: SiteLayout, version: Registration, is_remaining: Array, ranges: list[tuple[slice, Batch | None]]
+) -> Iterator[Array]:
+    """Yield the hashes of the names without their batch's prefix."""
+    try:
+        dataset = open_dataset(layout, version.info.digest)
+    except DamagedDatasetError:
+        if version.manifest is None:
+            raise
+        batches = tuple(replace(batch, name_prefix="") for batch in version.manifest.batches)
+        with open_cells(layout, version.info.name, replace(version.manifest, batches=batches)) as cells:
+            yield hash_cell_names(cells)
+        return
+    starts = [*np.flatnonzero(is_remaining)[[cells.start for cells, _ in ranges]].tolist(), len(is_remaining)]
+    for start, stop, (_, batch) in zip(starts, starts[1:], ranges, strict=False):
+        for first in range(start, stop, _BLOCK_CELL_COUNT):
+            rows = slice(first, min(first + _BLOCK_CELL_COUNT, stop))
+            names = dataset.read_cell_names(rows)
+            names = pc.utf8_slice_codeunits(names, len(batch.name_prefix)) if batch and batch.name_prefix else names
+            yield hash_names(names)[is_remaining[rows]]
+
+
+class _VersionJoiner:
+    def __init__(self, layout: SiteLayout, source: JoinedSource, version: Registration, comparison: Comparison) -> None:
+        self._source, self._version, self._comparison = source, version, comparison
+        is_remaining, stored = read_remaining_mask(layout, version), comparison.stored
+        cell_count = int(np.count_nonzero(is_remaining))
+        if len(stored.hashes) not in (cell_count, len(is_remaining)):
+            raise DamagedDatasetError(f"the imported cells of dataset {version.info.name} are incomplete")
+        rows = slice(None) if len(stored.hashes) == cell_count else is_remaining
+        self._donors, self._ranges = stored.donor_indices[rows], _list_batch_ranges(version, cell_count)
+        blocks = _iterate_name_hashes(layout, version, is_remaining, self._ranges) if cell_count else ()
+        self._names = np.concatenate([np.zeros(0, np.uint64), *blocks])
+        self._matches = CellMatches.find(source.name_hashes, comparison.hashes, self._names, stored.hashes[rows])
+
+    def _select_copied_cells(self, cells: slice, source_rows: Array) -> Array:
+        """Return whether each of `cells` and its element of `source_rows` have the two donors of a `Copy`."""
+        positions = {value: index for index, value in enumerate(self._comparison.stored.donors)}
+        pairs = [(positions[copy.stored_donor] << 32) + copy.donor_index for copy in self._comparison.copies]
+        is_copied = source_rows >= 0
+        donors = self._source.donor_indices[source_rows[is_copied]]
+        is_copied[is_copied] = np.isin((self._donors[cells][is_copied].astype(np.int64) << 32) + donors, pairs)
+        return is_copied
+
+    def _has_donors_of_batch(self, cells: slice, source_rows: Array) -> bool:
+        """Return whether most of the `source_rows` have an id that some of `cells` have."""
+        if not self._source.values or self._comparison.stored.donors[0] is None:
+            return True
+        forms = {normalize_id(self._comparison.stored.donors[index]) for index in np.unique(self._donors[cells])}
+        is_shared = np.array([normalize_id(value) in forms for value in self._source.values])
+        return bool(2 * np.count_nonzero(is_shared[self._source.donor_indices[source_rows]]) > len(source_rows))
+
+    def _select_renamed_donors(self, cells: slice) -> Array:
+        """Return whether the donor of each of `cells` has exactly the cell names of one of the source's donors."""
+        source, donors = self._source, self._donors[cells]
+        sums = sum_name_hashes(self._names[cells], donors, len(self._comparison.stored.donors))
+        source_sums = sum_name_hashes(source.name_hashes, source.donor_indices, max(len(source.values), 1))
+        return np.append(np.isin(sums, source_sums), False)[donors]
+
+    def _join_batch(self, cells: slice, batch: Batch | None) -> tuple[Array, bool]:
+        """Return the source's row for each of `cells`, and whether the source repeats them."""
+        source, is_own = self._source, self._version.info.name == self._source.dataset_name
+        by_name, by_values, is_equal = (item[cells] for item in self._matches)
+        has_positions = source.has_positional_names or bool(batch and batch.has_positional_names)
+        is_copied = self._select_copied_cells(cells, rows := np.where(is_equal, by_name, by_values))
+        has_copy = bool(is_copied.any())
+        is_named = is_equal & self._comparison.hashes.is_informative[by_name] & (has_copy or not has_positions)
+        is_named &= has_copy or not (is_own and source.has_unrelated_names)
+        rows = rows if is_own and has_copy else np.where(is_copied | is_named, rows, -1)
+        if not is_own:
+            return rows, False
+        is_repeated = bool((rows >= 0).any())
+        if source.has_unrelated_names:
+            return rows, is_repeated
+        has_same_files = bool(batch and source.has_same_files(batch))
+        if has_positions:  # Equal sets of row numbers are no evidence of a repetition.
+            if has_same_files and not (is_repeated or source.is_addition):
+                rows = np.where(self._select_renamed_donors(cells), by_name, -1)
+            return rows, is_repeated
+        named_rows = by_name[by_name >= 0]
+        is_contradicted = bool((is_copied & ~is_equal).any())
+        if is_contradicted or 2 * len(named_rows) <= min(len(by_name), len(source.name_hashes)):
+            return rows, is_repeated
+        is_repeated = is_repeated or self._has_donors_of_batch(cells, named_rows)
+        if (is_repeated or has_same_files) and not source.is_addition:
+            return np.where(by_name >= 0, by_name, rows), True
+        return rows, is_repeated
+
+    def join_cells(self) -> tuple[Join, Array]:
+        rows, repeated_batches = np.empty(len(self._donors), np.int32), set()
+        for index, (cells, batch) in enumerate(self._ranges):
+            rows[cells], is_repeated = self._join_batch(cells, batch)
+            repeated_batches.update([index] * is_repeated)
+        values = self._comparison.stored.donors
+        source_donors = self._source.donor_indices.astype(np.min_scalar_type(-len(self._source.values) - 1))[rows]
+        source_donors[rows < 0] = -1
+        stored_donors = self._donors.astype(np.min_scalar_type(-len(values) - 1))
+        ranges = [cells for cells, _ in self._ranges]
+        return Join(self._version, values, stored_donors, source_donors, ranges, frozenset(repeated_batches)), rows
+
+
+def join_version(
+    layout: SiteLayout, source: JoinedSource, version: Registration, comparison: Comparison
+) -> tuple[Join, Array]:
+    """Also return the source's row of each cell, or -1. Raise `DamagedDatasetError` if `version` is unreadable."""
+    return _VersionJoiner(layout, source, version, comparison).join_cells()

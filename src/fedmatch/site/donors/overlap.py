@@ -1,0 +1,73 @@
+"""Everything that a source has in common with the cells that a site stores or has erased."""
+
+from collections.abc import Callable
+from functools import partial
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.preparation.workers import Workers
+from fedmatch.datasets.sources.base import CellSource
+from fedmatch.datasets.verified import DamagedDatasetError
+from fedmatch.site.donors.copies import Copy, iterate_comparisons
+from fedmatch.site.donors.hashes import hash_cells
+from fedmatch.site.donors.joins import Join, JoinedSource, join_version
+from fedmatch.site.donors.registry import Registry
+from fedmatch.site.storage.catalog import Registration
+from fedmatch.site.storage.layout import SiteLayout
+
+
+class Overlap:
+    def __init__(self) -> None:
+        self.copies: list[Copy] = []
+        self.joins: dict[tuple[str, str], Join] = {}
+        """The joins that the caller needs, by dataset name and digest."""
+        self.repeated_batches: dict[str, frozenset[int]] = {}
+        """The batches that the source repeats, for the digest of each readable version of its own name."""
+        self.added_indices: set[int] | None = None
+        """The source's donors with a cell that the name's current version lacks. None if that is unknown."""
+
+
+def _list_added_indices(donor_indices: Array, joined_rows: Array) -> set[int]:
+    is_added = np.ones(len(donor_indices), bool)
+    is_added[joined_rows[joined_rows >= 0]] = False
+    return set(np.flatnonzero(np.bincount(donor_indices[is_added])).tolist())
+
+
+def find_overlap(
+    layout: SiteLayout,
+    registry: Registry,
+    cells: CellSource,
+    source: JoinedSource,
+    current_digest: str | None,
+    is_join_needed: Callable[[Registration], bool],
+    workers: Workers,
+) -> Overlap:
+    """Compare `cells` with every dataset that can be read, and with the hashes of the withdrawn cells."""
+    overlap, compute_hashes = Overlap(), partial(hash_cells, cells, workers=workers)
+    for comparison in iterate_comparisons(
+        layout,
+        registry,
+        cells.side,
+        cells.feature_names,
+        compute_hashes,
+        source.donor_indices,
+        workers,
+        source.dataset_name,
+    ):
+        overlap.copies += comparison.copies
+        if (version := comparison.version) is None:
+            continue
+        try:
+            join, rows = join_version(layout, source, version, comparison)
+        except DamagedDatasetError:
+            continue
+        found = {copy[:4] for copy in comparison.copies}
+        overlap.copies += [copy for copy in join.list_copies() if copy[:4] not in found]
+        if is_join_needed(version):
+            overlap.joins[version.info.name, version.info.digest] = join
+        if version.info.name == source.dataset_name:
+            overlap.repeated_batches[version.info.digest] = join.repeated_batches
+            if version.info.digest == current_digest:
+                overlap.added_indices = _list_added_indices(source.donor_indices, rows)
+    return overlap
