@@ -39,6 +39,7 @@ def read_donors(source: CellSource, donor_column: str, *, checks_values: bool = 
         raise InputError(f"donor column {donor_column!r} has no value for {missing_count} cells")
     names, indices = np.unique([str(value) for value in column.categories], return_inverse=True)
     if checks_values:
+        source.check_donor_column(donor_column)
         check_donor_values(donor_column, names.tolist(), source.cell_count)
     return RowDonors(indices.astype(np.int32)[column.codes], tuple(names.tolist()))
 

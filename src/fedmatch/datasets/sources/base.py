@@ -137,6 +137,9 @@ class CellSource(ABC):
         """Return the cells of each file."""
         return {"": range(self.cell_count)}
 
+    def check_donor_column(self, name: str) -> None:  # noqa: B027
+        """Raise InputError if the annotation `name` has two meanings that give the cells different donors."""
+
     def has_log_metadata(self) -> bool:
         """Whether every file records that a logarithm was applied to the matrix."""
         return False

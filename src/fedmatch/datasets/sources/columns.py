@@ -15,7 +15,10 @@ from fedmatch.datasets.sources.feature_types import (
     GENE_TYPE,
     OTHER_TYPES,
     check_genes,
+    compare_spellings,
     complete_feature_types,
+    find_genes_among_antibodies,
+    find_named_hashtags,
     find_sample_tags,
     get_feature_side,
 )
@@ -31,15 +34,12 @@ from fedmatch.datasets.sources.vocabulary import (
 )
 from fedmatch.delimited import NO_BREAK_SPACE
 from fedmatch.errors import InputError
-from fedmatch.links.channels import identify_channels
+from fedmatch.links.channels import find_marker, identify_channels
 from fedmatch.links.measurements import parse_header
 from fedmatch.links.table import (
     get_marker,
-    index_genes,
     is_ensembl_id,
     is_gene_symbol,
-    normalize_gene_name,
-    normalize_marker_name,
 )
 from fedmatch.links.tags import has_antibody_tag
 from fedmatch.protocol.spec import Side
@@ -49,6 +49,7 @@ KEPT_REASON = "kept on request"
 PANEL_REASON = "panel file"
 _STATED_REASONS = (KEPT_REASON, PANEL_REASON)
 _DROPPED_REASON = "dropped on request"
+_UNTYPED_REASON = "no feature type, and a gene or an antibody"
 IMPUTED_REASON = "imputed, not measured"
 _MAX_CODE_COUNT = 20
 """The number of distinct numbers that a text column may have without being a measurement with placeholders."""
@@ -79,13 +80,7 @@ def _are_genes(columns: Sequence[Column]) -> bool:
         # Compound names of measurements combine a few words; those of genes (CD3E__chr11) each have their own.
         words = {word for column in columns for word in re.findall(r"[A-Za-z][A-Za-z\d]*", column.name)}
         return len(words) > MAX_USUAL_PANEL_SIZE or _count_compound_names(columns) <= len(columns) / 2
-    symbols = index_genes("human").keys() | index_genes("mouse").keys()
-    is_symbol = [
-        normalize_gene_name(column.name) in symbols
-        for column in columns
-        if (marker := get_marker(column.name))
-        and (normalize_marker_name(column.name) != normalize_marker_name(marker.name) or marker.name not in symbols)
-    ]
+    is_symbol = compare_spellings(column.name for column in columns)
     return len(columns) >= _MIN_GENE_PANEL_SIZE and sum(is_symbol) > max(1, 0.9 * len(is_symbol))
 
 
@@ -287,11 +282,13 @@ def classify_columns(
             column.feature_type and column_sides and column_sides[index] != side
         ):
             assigned[index] = Assignment("ignore", column.name, f"feature type {column.feature_type}")
+        elif side == "rna" and not column_sides and has_antibody_tag(column.name) and find_marker(column.name):
+            assigned[index] = Assignment("ignore", column.name, f"feature type {ANTIBODY_TYPE}")
         elif column_sides and (column_side := column_sides[index]) != side:
             if is_annotation_among_genes(column.name):
                 assigned[index] = Assignment("annotation", column.name, "named like an annotation")
             elif column_side is None:
-                assigned[index] = Assignment("unknown", column.name, "no feature type, and a gene or an antibody")
+                assigned[index] = Assignment("unknown", column.name, _UNTYPED_REASON)
             else:
                 assigned[index] = Assignment("ignore", column.name, f"feature type {_FEATURE_TYPES[column_side]}")
     numeric_names = [column.name if _is_numeric(column) and not column.feature_type else "" for column in columns]
@@ -316,6 +313,12 @@ def classify_columns(
     tags = find_sample_tags([name for index, name in antibodies.items() if columns[index].feature_type])
     for index in (index for index, name in antibodies.items() if name in tags):
         assignments[index] = Assignment("unknown", antibodies[index], "numbered like sample tags")
+    typed = {index: name for index, name in antibodies.items() if columns[index].feature_type and name not in tags}
+    for index in find_named_hashtags(typed, sample_columns):
+        assignments[index] = Assignment("unknown", antibodies[index], "unknown and exclusive, like sample tags")
+    if not (column_sides or columns[0].detector):
+        for index in find_genes_among_antibodies({index: columns[index].name for index in antibodies}):
+            assignments[index] = Assignment("unknown", antibodies[index], _UNTYPED_REASON)
     if side == "rna" and is_table:
         check_gene_columns(assignments, sample_columns)
     _apply_options(columns, assignments, options)

@@ -2,14 +2,24 @@
 
 import re
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
+import numpy as np
+
+from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import Column, list_names
 from fedmatch.datasets.sources.vocabulary import find_control_reason, is_annotation_among_genes
 from fedmatch.delimited import MISSING_VALUES
 from fedmatch.errors import InputError
 from fedmatch.links.channels import MIN_FAMILY_SIZE, find_marker, is_antibody_only
-from fedmatch.links.table import find_homologous_pair, is_gene_symbol
+from fedmatch.links.table import (
+    find_homologous_pair,
+    get_marker,
+    index_genes,
+    is_gene_symbol,
+    normalize_gene_name,
+    normalize_marker_name,
+)
 from fedmatch.links.tags import has_antibody_tag, is_isotype_control
 from fedmatch.protocol.spec import Side
 
@@ -22,6 +32,8 @@ _SIDES: dict[str, Side] = {
 }
 TYPE_HEADER = re.compile(r"feature[\W_]?types?(-\d+)?|modality", re.IGNORECASE)
 _SAMPLE_NAME = re.compile(r"(donor|patient|subject|sample)", re.IGNORECASE)
+_MIN_HASHTAG_SHARE, _MIN_SINGLET_SHARE, _MIN_SAMPLE_SHARE = 0.75, 0.7, 0.02
+"""Of a singlet's counts of unknown antibodies in its hashtag; of all cells in the singlets; and in one sample."""
 _PEAK_NAME = re.compile(r"(chr\w+|[A-Z]{2}\d{6}\.\d|\d\d?|[XY]|MT)[-:_.]\d+[-_.]\d+")
 
 
@@ -80,6 +92,29 @@ def complete_feature_types(columns: Sequence[Column], are_genes: Callable[[Seque
     ]
 
 
+def compare_spellings(names: Iterable[str]) -> list[bool]:
+    """For each marker in `names` whose spelling tells, return whether it is its gene's: MS4A1 rather than CD20."""
+    symbols = index_genes("human").keys() | index_genes("mouse").keys()
+    return [
+        normalize_gene_name(name) in symbols
+        for name in names
+        if (marker := get_marker(name))
+        and (normalize_marker_name(name) != normalize_marker_name(marker.name) or marker.name not in symbols)
+    ]
+
+
+def find_genes_among_antibodies(names: Mapping[int, str]) -> list[int]:
+    """Return the gene symbols among the untyped `names` of a panel, if it names its antibodies in another way.
+
+    Real panels mix both spellings, but they neither tag only some antibodies nor have both CD20 and MS4A1.
+    """
+    antibodies = {name for name in names.values() if has_antibody_tag(name) or is_antibody_only(name)}
+    symbols = {index: name for index, name in names.items() if name not in antibodies and is_gene_symbol(name)}
+    has_tags = any(map(has_antibody_tag, antibodies)) and sum(compare_spellings(symbols.values())) >= MIN_FAMILY_SIZE
+    repeated_markers = set(map(get_marker, antibodies)).intersection(map(get_marker, symbols.values())) - {None}
+    return list(symbols) if has_tags or len(repeated_markers) > 1 else []
+
+
 def check_genes(names: Sequence[str]) -> None:
     """Raise InputError if the features `names` of the RNA side include antibodies, or the genes of two species."""
     if len(antibodies := list(filter(is_antibody_only, names))) >= MIN_FAMILY_SIZE:
@@ -95,13 +130,27 @@ def check_genes(names: Sequence[str]) -> None:
         )
 
 
+def _names_antibody(name: str) -> bool:
+    return bool(find_marker(name) or is_gene_symbol(name) or is_isotype_control(name))
+
+
+def find_named_hashtags(names: Mapping[int, str], sample_columns: Callable[[list[int]], Array]) -> list[int]:
+    """Return those antibody `names` of no known protein of which nearly every cell has exactly one."""
+    indices = [index for index, name in names.items() if not (_names_antibody(name) or re.match(r"CD\d", name))]
+    if len(indices) < 2 or not any(map(find_marker, names.values())):
+        return []
+    values = np.maximum(np.nan_to_num(sample_columns(indices)), 0)
+    shares = np.mean(values > _MIN_HASHTAG_SHARE * values.sum(axis=1, keepdims=True), axis=0)
+    tags = [index for index, share in zip(indices, shares, strict=True) if share >= _MIN_SAMPLE_SHARE]
+    return tags if len(tags) > 1 and shares.sum() >= _MIN_SINGLET_SHARE else []
+
+
 def find_sample_tags(names: Sequence[str]) -> list[str]:
     """Return those antibody `names` that form a numbered series of no protein, as hashtags named P1 and P2 do."""
     stems = {
         name: match[1]
         for name in names
-        if (match := re.fullmatch(r"(?!CD\d)([A-Za-z]+)[\W_]?\d+", name))
-        and not (find_marker(name) or is_gene_symbol(name) or is_isotype_control(name))
+        if (match := re.fullmatch(r"(?!CD\d)([A-Za-z]+)[\W_]?\d+", name)) and not _names_antibody(name)
     }
     counts = Counter(stems.values())
     return [name for name, stem in stems.items() if counts[stem] > 1] if any(map(find_marker, names)) else []

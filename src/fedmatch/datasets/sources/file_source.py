@@ -6,7 +6,7 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from functools import cached_property, partial
-from itertools import chain, pairwise
+from itertools import chain, compress, pairwise
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -61,10 +61,12 @@ from fedmatch.datasets.sources.columns import (
     AXES,
     IMPUTED_REASON,
     KEPT_REASON,
+    PANEL_REASON,
     classify_columns,
     describe_unused_markers,
 )
 from fedmatch.datasets.sources.compensation import APPLIED, DECISION_KEY, TRANSFORMED
+from fedmatch.datasets.sources.genes import find_group_attributes, select_outer_genes
 from fedmatch.datasets.sources.hdf5_pool import Hdf5Pool
 from fedmatch.datasets.sources.headers import (
     Header,
@@ -80,6 +82,8 @@ from fedmatch.datasets.sources.matrices import (
     RowSubset,
     StackedMatrix,
     TemporaryArrays,
+    densify,
+    list_sample_ranges,
     read_blocks,
 )
 from fedmatch.datasets.sources.panel import ColumnReport, PanelRequiredError
@@ -95,6 +99,7 @@ from fedmatch.storage.hdf5 import list_unavailable_filters
 
 _MAX_SAMPLED_FILE_COUNT = 8
 _MIN_DROPLET_GENE_COUNT = 50
+_MAX_COMPARED_BLOCK_SIZE, _COMPARED_BLOCK_ENTRIES = 128, 2**22
 
 _Result = TypeVar("_Result")
 OpenFile = Callable[[Path, ReadContext], CellFile]
@@ -408,6 +413,23 @@ class FileSource(CellSource):
         bounds = pairwise((offsets if self._rows is None else np.searchsorted(self._rows, offsets)).tolist())
         return {str(part.file.path): range(*rows) for part, rows in zip(self._parts, bounds, strict=True)}
 
+    def check_donor_column(self, name: str) -> None:
+        """`sample` is the name of a file, unless the file has such a column. Then the two must agree on the donors."""
+        if name != SAMPLE_COLUMN or self._stored or not any(part.sample.name for part in self._parts):
+            return
+        if (self._metadata and name in self._metadata.columns) or all(
+            name in p.sample.annotations for p in self._parts
+        ):
+            return
+        codes = self.read_column(name).codes
+        file_codes = [np.unique(codes[rows.start : rows.stop]) for rows in self.get_file_rows().values() if rows]
+        if len(np.unique(codes)) != len(file_codes) or any(len(values) > 1 for values in file_codes):
+            raise InputError(
+                f"donor column {name!r} is ambiguous: it stands for the files' names, but the files have a column of "
+                "that name with other groups of cells. For the names, pass --name-pattern '{donor}.EXTENSION' or "
+                "--samples, and the donor column donor; for the files' own column, rename it"
+            )
+
     def has_log_metadata(self) -> bool:
         return all(self._read_parts(lambda part, _: part.file.has_log_metadata()))
 
@@ -433,6 +455,28 @@ class FileSource(CellSource):
             start += matrix.row_count
         if self.side == "protein":
             self._check_unmeasured_markers()
+        elif any(header.is_table for header in self._headers):
+            self._check_group_attributes()
+
+    def _check_group_attributes(self) -> None:
+        """Raise InputError if a gene has one value for each donor or sample, in whichever order the cells are."""
+        stated_names = self._list_feature_names(KEPT_REASON, PANEL_REASON)
+        indices = [
+            i for i in select_outer_genes(range(len(self.feature_names))) if self.feature_names[i] not in stated_names
+        ]
+        block_size = min(_MAX_COMPARED_BLOCK_SIZE, 1 + _COMPARED_BLOCK_ENTRIES // len(self.feature_names))
+        ranges = list_sample_ranges(self.cell_count, block_size)
+        values = np.concatenate([densify(self.read_rows(rows.start, rows.stop))[:, indices] for rows in ranges])
+        for name, groups, _ in self._read_groupings():
+            is_attribute = find_group_attributes(values, groups.codes[np.concatenate(ranges)])
+            if names := [self.feature_names[index] for index in compress(indices, is_attribute)]:
+                raise InputError(
+                    f"cannot read {self.path}: these columns have one value for each {name}, so they seem to be "
+                    f"annotations and not genes: {list_names(names)}. Pass --drop-feature for each, or --keep-feature"
+                )
+
+    def _list_feature_names(self, *reasons: str) -> set[str]:
+        return {item.name for header in self._headers for item in header.assignments if item.reason in reasons}
 
     def _check_object_types(self, column_names: Iterable[str]) -> None:
         with _report_errors(self.path):
@@ -448,9 +492,7 @@ class FileSource(CellSource):
                 yield Grouping(name, self.read_column(name))
 
     def _check_unmeasured_markers(self) -> None:
-        kept_names = {
-            item.name for header in self._headers for item in header.assignments if item.reason == KEPT_REASON
-        }
+        kept_names = self._list_feature_names(KEPT_REASON)
         unkept = {
             index: name
             for index, name in enumerate(self.feature_names)

@@ -73,6 +73,22 @@ def _find_unlike_columns(values: Array) -> Array:
     return is_impossible | select_rare(is_bounded | is_constant, is_bounded | is_constant)
 
 
+def select_outer_genes(genes: Sequence[int]) -> list[int]:
+    """Return those at both ends of `genes`, where a join puts further columns."""
+    return list(dict.fromkeys([*genes[:_MAX_SCORE_COUNT], *genes[-_MAX_SCORE_COUNT:]]))
+
+
+def find_group_attributes(values: Array, groups: Array) -> Array:
+    """Return a mask of the columns that have one value in each of the rows' `groups`, as a clinical score has.
+
+    A gene is constant only where it is not detected: as 0, or as a negative z-score.
+    """
+    _, first_rows, inverse = np.unique(groups, return_index=True, return_inverse=True)
+    is_constant = (values == values[first_rows[inverse]]).all(axis=0)
+    repeated_counts = np.count_nonzero(values > 0, axis=0) - np.count_nonzero(values[first_rows] > 0, axis=0)
+    return np.asarray(is_constant & (repeated_counts >= _MIN_CELLS_PER_LEVEL) & (np.ptp(values, axis=0) > 0))
+
+
 def check_gene_columns(assignments: list[Assignment], sample_columns: Callable[[list[int]], Array]) -> None:
     """Change the role of the outer genes of a table that may be annotations, as a serum level named CRP is."""
     genes = [index for index, item in enumerate(assignments) if item.role == "feature"]
@@ -84,7 +100,7 @@ def check_gene_columns(assignments: list[Assignment], sample_columns: Callable[[
     )
     sizes = np.bincount(blocks[genes])
     large_blocks = np.flatnonzero((sizes > _MAX_SCORE_COUNT) | (sizes == sizes.max()))
-    outer = list(dict.fromkeys(genes[:_MAX_SCORE_COUNT] + genes[-_MAX_SCORE_COUNT:]))
+    outer = select_outer_genes(genes)
     for index, is_unlike in zip(outer, _find_unlike_columns(np.nan_to_num(sample_columns(outer))), strict=True):
         name = assignments[index].name
         if is_unlike:

@@ -228,10 +228,14 @@ def read_blocks(matrix: Matrix, column_count: int) -> Iterator[Array | csr_array
     return (matrix.read_rows(start, min(start + step, matrix.row_count)) for start in range(0, matrix.row_count, step))
 
 
+def list_sample_ranges(row_count: int, block_size: int) -> list[range]:
+    """Return 16 evenly spaced blocks of rows; rows are often sorted by sample or cell type."""
+    starts = range(0, row_count, max(block_size, row_count // 16))
+    return [range(start, min(start + block_size, row_count)) for start in starts]
+
+
 def sample_blocks(matrix: Matrix, block_size: int) -> Iterator[Array | csr_array]:
-    """Yield 16 evenly spaced blocks; rows are often sorted by sample or cell type."""
-    starts = range(0, matrix.row_count, max(block_size, matrix.row_count // 16))
-    return (matrix.read_rows(start, min(start + block_size, matrix.row_count)) for start in starts)
+    return (matrix.read_rows(rows.start, rows.stop) for rows in list_sample_ranges(matrix.row_count, block_size))
 
 
 def densify(block: Array | csr_array) -> Array:
