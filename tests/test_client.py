@@ -5,15 +5,18 @@ import sys
 from datetime import datetime
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from fedmatch.client import Client
 from fedmatch.deploy.local import LocalCluster
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.protocol import api, atlas_api
 from fedmatch.protocol.records import RunCommand
 from fedmatch.replication.client import QuorumClient
 from fedmatch.replication.list_gaps import ListedRuns
 from fedmatch.transport.config import NodeConfig
+from fedmatch.transport.https import ServerEndpoint
 from tests.report.samples import create_status
 
 RUN_ID = create_status("running").run_id
@@ -33,6 +36,7 @@ def test_client_with_a_relative_directory_signs_after_a_change_of_directory(dire
 
 
 CALLS = {
+    "site": lambda client: client.plan_run(LATIN_1, "b"),
     "gene": lambda client: client.impute_genes(RUN_ID, [LATIN_1]),
     "column": lambda client: client.transfer_labels(RUN_ID, LATIN_1),
     "filter": lambda client: client.plan_run("a", "b", rna_where=f"type={LATIN_1}"),
@@ -66,3 +70,16 @@ def test_command_ends_without_a_traceback(directory, arguments, exit_code):
     command = [Path(sys.executable).with_name("fedmatch"), "run", *arguments, "--cluster", directory]
     result = subprocess.run(command, capture_output=True, text=True)
     assert (result.returncode, "Traceback" in result.stderr) == (exit_code, False)
+
+
+OTHER_RUN = api.StatusReply(**msgspec.structs.asdict(create_status("cancelled", 1)))
+OTHER_ATLAS = atlas_api.AtlasStatus("other", 1, "succeeded", "researcher", 0.0, (), (), (), ())
+
+
+@pytest.mark.parametrize("method", ["get_status", "resume_run", "cancel_run", "remove_run", "get_atlas_status"])
+def test_reply_about_another_subject_is_no_answer(directory, monkeypatch, method):
+    view = atlas_api.AtlasView((f"researcher.other.000001.{16 * '0'}",), OTHER_ATLAS, frozenset(), frozenset())
+    reply = atlas_api.AtlasList([view], {}, frozenset()) if "atlas" in method else OTHER_RUN
+    monkeypatch.setattr(ServerEndpoint, "post_request", lambda *_, **__: (200, msgspec.msgpack.encode(reply)))
+    with pytest.raises(UnavailableError, match=f"concerns (other|{OTHER_RUN.run_id}) instead of"):
+        getattr(Client(directory), method)("immune" if "atlas" in method else RUN_ID)

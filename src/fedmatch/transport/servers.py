@@ -21,6 +21,8 @@ from fedmatch.protocol import api
 from fedmatch.protocol.messages import WITHDRAWALS_PATH, Membership, Message, Withdrawals, describe_upgrade
 from fedmatch.protocol.placement import COPY_COUNT
 from fedmatch.protocol.releases import is_unknown_kind_error
+from fedmatch.protocol.subjects import check_reply_subject
+from fedmatch.protocol.text import check_utf8
 from fedmatch.transport.config import ServerAddress, load_node_config
 from fedmatch.transport.https import ServerEndpoint
 from fedmatch.transport.membership import MembershipStore
@@ -53,7 +55,11 @@ def _convert_scalar(value: object) -> object:
 
 def encode_request(request: msgspec.Struct) -> bytes:
     """A caller's arguments may be NumPy scalars, which msgspec does not encode."""
-    return msgspec.msgpack.encode(request, enc_hook=_convert_scalar)
+    try:
+        return msgspec.msgpack.encode(request, enc_hook=_convert_scalar)
+    except UnicodeEncodeError as error:
+        check_utf8(error.object)
+        raise
 
 
 class ServerPool:
@@ -142,7 +148,8 @@ class ServerPool:
             raise error_type(data.decode(errors="replace"))
         if self._failure_times.get(server, math.inf) <= start_time:  # A reply to an abandoned request does not count.
             self._failure_times.pop(server, None)
-        return msgspec.msgpack.decode(data, type=reply_type)
+        check_reply_subject(server, request, reply := msgspec.msgpack.decode(data, type=reply_type))
+        return reply
 
     def post_in_turn(
         self,
