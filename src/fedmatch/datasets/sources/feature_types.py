@@ -108,8 +108,8 @@ def find_genes_among_antibodies(names: Mapping[int, str]) -> list[int]:
 
     Real panels mix both spellings, but they neither tag only some antibodies nor have both CD20 and MS4A1.
     """
-    antibodies = {name for name in names.values() if has_antibody_tag(name) or is_antibody_only(name)}
-    symbols = {index: name for index, name in names.items() if name not in antibodies and is_gene_symbol(name)}
+    antibodies = {name for name in names.values() if has_antibody_tag(name) or not is_gene_symbol(name)}
+    symbols = {index: name for index, name in names.items() if name not in antibodies}
     has_tags = any(map(has_antibody_tag, antibodies)) and sum(compare_spellings(symbols.values())) >= MIN_FAMILY_SIZE
     repeated_markers = set(map(get_marker, antibodies)).intersection(map(get_marker, symbols.values())) - {None}
     return list(symbols) if has_tags or len(repeated_markers) > 1 else []
