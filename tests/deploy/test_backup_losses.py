@@ -1,6 +1,7 @@
 """Losses that a backup has to notice, and restores that must not harm or answer."""
 
 import errno
+import fcntl
 import shutil
 import zipfile
 from pathlib import Path
@@ -14,6 +15,10 @@ from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.deploy.diagnosis import diagnose_node
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
+from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.sender import DatasetSender
 from fedmatch.storage.direct import DirectWriter
 from tests.archives.archive import extract_archive
 from tests.system.commands import run_command
@@ -169,3 +174,26 @@ def test_site_with_an_unreadable_fingerprint_is_backed_up(directory, tmp_path, m
     open_file = Path.open
     monkeypatch.setattr(Path, "open", open_other_file)
     assert "catalog/secret.sha256" in write_backup(directory, tmp_path / "site.zip").losses
+
+
+def test_loss_that_the_previous_backup_shares_does_not_keep_it(archive, directory, tmp_path, monkeypatch):
+    """The releases arrived after the previous backup, and the site was restored from that."""
+    delete_files(directory, f"*/releases/{archive.run_ids['released']}/*")
+    with monkeypatch.context() as patch:
+        patch.setattr("fedmatch.deploy.backup_losses.list_incomplete_runs", lambda layout: [])
+        assert not write_backup(directory, tmp_path / "rna.zip").losses
+    (loss,) = write_backup(directory, tmp_path / "rna.zip").losses
+    assert archive.run_ids["released"] in loss
+
+
+def test_backup_lets_a_release_store_its_columns(directory, tmp_path, monkeypatch):
+    def store_columns(*arguments, add_log=backup._add_log):
+        registration = find_registration(layout := load_layout(directory), "cells")
+        sender = DatasetSender(layout, registration, open_dataset(layout, registration.info.digest))
+        with monkeypatch.context() as patch:  # A wait raises instead.
+            patch.setattr(fcntl, "flock", lambda file, flags, lock=fcntl.flock: lock(file, flags | fcntl.LOCK_NB))
+            with sender._lock_store():
+                add_log(*arguments)
+
+    monkeypatch.setattr(backup, "_add_log", store_columns)
+    assert not write_backup(directory, tmp_path / "rna.zip").losses

@@ -10,6 +10,7 @@ from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.writer import simulate_pair
 from tests.privacy.consortium import run_command
+from tests.system import commands
 from tests.system.commands import wait_until
 from tests.system.release_cluster import change_policy, complete_run, get_directory, serve_files
 
@@ -76,8 +77,13 @@ def test_refused_run_and_release_are_listed_once_with_their_parties(cluster):
     def list_kinds(*options):
         return {json.loads(line)["kind"] for line in show_audit_log(cluster, "--json", *options).splitlines()}
 
-    assert list_kinds("--partner", "protein") == {"scores", "summary", "denial"} and not list_kinds(
-        "--partner", "north"
+    assert list_kinds("--partner", "protein") == {"scores", "summary", "denial"}
+    for name, cause in (("protien", "its partners are: protein"), ("Protein", "name")):
+        options = "--directory", get_directory(cluster, "rna"), "--partner", name
+        assert cause in commands.run_command("site", "audit", *options, expected_code=2).stderr
+    assert (
+        "--site protien"
+        in commands.run_command("run", "list", "--cluster", cluster.directory, "--site", "protien").stderr
     )
     assert list_kinds("--since", "2000-01-01") == list_kinds() and not list_kinds("--since", "2999-01-01")
 

@@ -21,6 +21,7 @@ from fedmatch.cli.options import (
     print_json,
 )
 from fedmatch.cli.progress import show_progress
+from fedmatch.errors import FedmatchError
 from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.releases import ReleaseKind
 from fedmatch.protocol.text import escape_text
@@ -78,7 +79,7 @@ def _print_entries(entries: Iterable["AuditEntry"], *, has_origin: bool) -> None
         content = ", ".join(f"{name} {value}" for name, value in entry.content.items())
         names = f" {_format_names(entry.names)}" if entry.names else ""
         route = f"to {entry.recipient} via {entry.server}"
-        print(f"{origin if has_origin else ''}{position}{entry.kind} {route}: {content}{names}")
+        print(escape_text(f"{origin if has_origin else ''}{position}{entry.kind} {route}: {content}{names}"))
 
 
 def _print_summary(summary: "AuditSummary") -> None:
@@ -122,9 +123,12 @@ def show_audit_log(
     """Show what left this site, to whom and for which run, what was refused or erased, and the policy's edits."""
     from fedmatch.replication.search import clamp_time
     from fedmatch.site.governance.audit import expand_audited_run_id, select_audit_entries
-    from fedmatch.site.storage.layout import load_layout
+    from fedmatch.site.storage.layout import load_readable_layout
+    from fedmatch.site.storage.segments import list_incomplete_segments
 
-    layout = load_layout(directory)
+    layout = load_readable_layout(directory)
+    if partner is not None:
+        validate_name(partner)
     run_id = None if run_id is None else expand_audited_run_id(layout, run_id)
     since = clamp_time(since)
     entries = select_audit_entries(layout, run_id, partner, since and since.astimezone())
@@ -135,6 +139,11 @@ def show_audit_log(
         _print_entries(entries, has_origin=True)
     else:
         _print_totals(entries)
+    if paths := list_incomplete_segments(layout):
+        raise FedmatchError(
+            f"the log is incomplete: {len(paths)} segment(s), such as {paths[0]}, have entries without an intact copy; "
+            "restore them from a backup"
+        )
 
 
 @app.command("dry-run", epilog="Example: fedmatch site dry-run pbmc --directory site --researcher ada --partner lab-b")

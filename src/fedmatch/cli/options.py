@@ -13,6 +13,7 @@ import typer
 
 from fedmatch.errors import InputError
 from fedmatch.protocol.releases import MAX_GENE_COUNT
+from fedmatch.protocol.text import escape_text
 
 if TYPE_CHECKING:
     from fedmatch.links.resolve import ResolvedLinks
@@ -86,7 +87,7 @@ def print_fields(fields: Mapping[str, object]) -> None:
 
 def print_warning(warning: str | None) -> None:
     if warning:
-        print(f"warning: {warning}", file=sys.stderr)
+        print(*map(escape_text, f"warning: {warning}".split("\n")), sep="\n", file=sys.stderr)
 
 
 @contextmanager

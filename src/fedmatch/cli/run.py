@@ -26,6 +26,7 @@ from fedmatch.cli.options import (
     print_fields,
     print_json,
     print_links,
+    print_warning,
     print_warnings,
 )
 from fedmatch.cli.progress import show_progress
@@ -39,6 +40,7 @@ from fedmatch.cli.run_options import (
 )
 from fedmatch.client import Client
 from fedmatch.errors import InputError
+from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.api import MAX_LIST_COUNT, ReleaseStatus, RunState, RunStatus
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Side
 from fedmatch.protocol.text import escape_text
@@ -247,6 +249,9 @@ def list_runs(
     as_json: JsonFlag = False,
 ) -> None:
     """List the runs that the sites' policies let you see, newest first."""
+    names = {option: value for option, value in (("--researcher", researcher), ("--site", site)) if value is not None}
+    for value in names.values():
+        validate_name(value)
     until = (until := clamp_time(until)) and until + timedelta(days=1)
     try:
         with print_warnings():
@@ -257,6 +262,9 @@ def list_runs(
         if error.statuses:
             (print_json if as_json else _print_runs)(error.statuses)
         raise
+    if names and not statuses:
+        options = " ".join(f"{option} {value}" for option, value in names.items())
+        print_warning(f"no run matches; check the spelling of {options}, for example with `fedmatch run list` alone")
     (print_json if as_json else _print_runs)(statuses)
 
 

@@ -29,7 +29,7 @@ from fedmatch.deploy.backup_format import (
     read_manifest,
     verify_members,
 )
-from fedmatch.deploy.backup_losses import list_new_losses, repair_node
+from fedmatch.deploy.backup_losses import list_new_losses, repair_node, store_missing_log_entries
 from fedmatch.deploy.lost_results import list_incomplete_runs, list_unaudited_runs, list_unregistered_digests
 from fedmatch.errors import FedmatchError, InputError, UnavailableError, is_transient_error
 from fedmatch.pki.identity import Identity, Role
@@ -47,9 +47,9 @@ from fedmatch.site.state.identity import is_directory_of
 from fedmatch.site.state.log_segments import LogSegments
 from fedmatch.site.state.volumes import check_former_directories
 from fedmatch.site.storage.catalog import ReportProgress
-from fedmatch.site.storage.datasets import lock_datasets
+from fedmatch.site.storage.datasets import freeze_datasets
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
-from fedmatch.site.storage.records import list_site_records, list_site_run_ids
+from fedmatch.site.storage.records import find_ledger_damage, list_site_records, list_site_run_ids
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
 from fedmatch.site.storage.secret import create_secret_store
@@ -258,7 +258,7 @@ def write_backup(
     with ExitStack() as stack:
         cells = CellSelection()
         if is_site:
-            stack.enter_context(lock_datasets(layout))
+            stack.enter_context(freeze_datasets(layout))
             with suppress(FedmatchError, OSError):  # Without a catalog, which is among the losses, nothing is omitted.
                 cells = select_cells(layout, includes_cells)
             byte_count = _measure_site_files(layout, cells.omitted_paths)
@@ -275,7 +275,14 @@ def write_backup(
         if is_site:
             _add_log(archive, layout)
         ledger_path = layout.data_directory / LEDGER_FILE_NAME
-        run_count = _add_ledger(archive, ledger_path, output_path.parent) if ledger_path.exists() else 0
+        run_count = 0
+        try:
+            if ledger_path.exists():
+                run_count = _add_ledger(archive, ledger_path, output_path.parent)
+        except UnavailableError as error:
+            if not is_site or layout.disk_error or not find_ledger_damage(layout):
+                raise
+            _LOGGER.warning("the backup has only the mirror's copy of the run records: %s", error)
         mirrored_paths = _add_site_files(archive, layout, cells.omitted_paths, losses, add_progress) if is_site else []
         manifest = Manifest(
             FORMAT_VERSION, *identity, time, config, mirrored_paths, get_checksums(archive), run_count, losses
@@ -288,6 +295,10 @@ def write_backup(
                 f"{output_path} was not replaced, because the node is damaged: it has no intact copy of "
                 f"{format_names(new_losses)}. Repair or restore the node, or choose another output"
             )
+        if previous and is_site:
+            for audit_path in store_missing_log_entries(layout, output_path):
+                _add_file(archive, f"data/{kinds.AUDIT.name}/{audit_path.name}", audit_path)
+            manifest = replace(manifest, checksums=get_checksums(archive))
         archive.writestr(MANIFEST_NAME, msgspec.json.encode(manifest))
     return manifest
 

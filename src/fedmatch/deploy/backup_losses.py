@@ -5,6 +5,7 @@ from contextlib import closing
 from pathlib import Path, PurePosixPath
 from zipfile import BadZipFile
 
+from fedmatch.checksums import has_valid_checksum
 from fedmatch.deploy.backup_cells import import_missing_cells
 from fedmatch.deploy.backup_format import Manifest, get_checksums, open_archive
 from fedmatch.deploy.lost_results import list_incomplete_runs
@@ -12,6 +13,7 @@ from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableE
 from fedmatch.pki.identity import Role
 from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol.spec import SIDES
+from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.governance.removal import list_runs
@@ -28,6 +30,7 @@ from fedmatch.site.storage.tombstones import DatasetRemoval, read_tombstones
 from fedmatch.storage.temporary import create_temporary_directory
 
 _SECRET_MEMBER = "data/secrets/site"
+_RUN_LOSS = "the result or a release of run "
 _UNVERIFIED_LOSS = "some files, perhaps: their verification failed"
 """This loss can stand for other files in every backup, so it always counts as a new loss."""
 _PERMANENT_PREFIXES = ("policy.toml", *(f"{kind.name}/" for kind in kinds.KINDS if kind.erasure == "never"))
@@ -67,7 +70,7 @@ def _repair_files(layout: SiteLayout, role: Role) -> Iterator[str]:
         yield "its secret"
     list(import_missing_cells(layout))  # The repair names what stays missing.
     yield from (f"{damage.kind}/{damage.name}" for damage in repair_site_files(layout) if damage.is_lost)
-    yield from (f"the result or a release of run {run_id}" for run_id in list_incomplete_runs(layout))
+    yield from (_RUN_LOSS + run_id for run_id in list_incomplete_runs(layout))
 
 
 def _list_deleted_files(layout: SiteLayout, previous: Manifest, current: Manifest) -> Iterator[str]:
@@ -115,12 +118,17 @@ def _list_shortened_segments(layout: SiteLayout, previous_path: Path, current: M
                     path = Path(archive.extract(member, directory))
                 except BadZipFile as error:
                     raise InputError(f"{previous_path} is damaged: {error}; choose another output") from error
-                if set(store.read_copy(path) or ()).difference(store.read_file(path.name) or ()):
+                if set(filter(has_valid_checksum, store.read_copy(path) or ())).difference(
+                    store.read_file(path.name) or ()
+                ):
                     yield f"some entries of audit/{path.name}"
 
 
-def _list_lost_log_entries(layout: SiteLayout, previous_path: Path) -> Iterator[str]:
-    """The audit entries in the previous backup's write-ahead log must still be in the log, or in the audit log."""
+def store_missing_log_entries(layout: SiteLayout, previous_path: Path) -> Iterator[Path]:
+    """Audit the entries that only the previous backup's write-ahead log has, and yield each new segment.
+
+    Their commit may have failed, or the site may have lost them. The audit log may list a message that never left.
+    """
     logged_lines: dict[str, set[bytes]] = {}
     with open_archive(previous_path) as archive:
         for path in (path for path in map(PurePosixPath, archive.namelist()) if path.match(f"*/{kinds.LOG.name}/*")):
@@ -133,14 +141,29 @@ def _list_lost_log_entries(layout: SiteLayout, previous_path: Path) -> Iterator[
             lines.update(entry.line for entry in entries if isinstance(entry, AuditLineEntry))
     for name, stored_lines in read_audit_segments(layout, logged_lines.keys()):
         logged_lines[name].difference_update(stored_lines)
-    yield from (f"some entries of audit/{name}" for name, lines in logged_lines.items() if lines)
+    store = create_audit_store(layout)
+    for name, lines in logged_lines.items():
+        missing_lines = tuple(sorted(lines))
+        suffix = f"-{compute_digest(b''.join(missing_lines))[:16]}.jsonl"  # The serving site may be writing `name`.
+        if lines and not store.has_file(new_name := name.removesuffix(LOG_SUFFIX) + suffix):
+            store.write_file(new_name, missing_lines)
+            yield store.get_paths(new_name)[0]
+
+
+def _is_new_loss(loss: str, previous: Manifest, current: Manifest) -> bool:
+    """A run's files may have followed `previous` too. `_list_deleted_files` finds the deleted ones that it holds."""
+    if loss.startswith(_RUN_LOSS) and loss not in previous.losses:
+        part = f"/releases/{loss.removeprefix(_RUN_LOSS)}/"
+        held, kept = (
+            {value for member, value in item.checksums.items() if part in member} for item in (previous, current)
+        )
+        return not held <= kept
+    return loss not in previous.losses or loss.startswith(_UNVERIFIED_LOSS)
 
 
 def list_new_losses(layout: SiteLayout, previous_path: Path, previous: Manifest, current: Manifest) -> list[str]:
     """Return what the node has lost between the backups `previous` and `current`."""
-    losses = sorted(
-        {loss for loss in current.losses if loss not in previous.losses or loss.startswith(_UNVERIFIED_LOSS)}
-    )
+    losses = sorted({loss for loss in current.losses if _is_new_loss(loss, previous, current)})
     if current.role == "site":
         losses += _list_deleted_files(layout, previous, current)
         if (
@@ -149,7 +172,6 @@ def list_new_losses(layout: SiteLayout, previous_path: Path, previous: Manifest,
         ):
             losses.append("its earlier secret")
         losses += _list_shortened_segments(layout, previous_path, current)
-        losses += _list_lost_log_entries(layout, previous_path)
     elif current.run_count < previous.run_count:
         losses.append(f"{previous.run_count - current.run_count:,} run records")
     return losses

@@ -39,6 +39,7 @@ from fedmatch.site.state.identity import check_mirror_owner
 from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
 from fedmatch.site.storage.cells import get_manifest
 from fedmatch.site.storage.layout import SiteLayout, load_layout
+from fedmatch.site.storage.records import find_ledger_damage
 from fedmatch.site.storage.source_check import check_source_is_unchanged
 from fedmatch.site.storage.workers import WORKER_FILE, read_worker_config
 from fedmatch.storage.files import create_directory
@@ -263,6 +264,8 @@ def _check_copies(directory: Path) -> str:
         details.append(f"{len(paths)} file(s), such as {paths[0]}, have no intact copy; restore them from a backup")
     if paths := [path for damage in damages if not damage.is_lost for path in damage.paths]:
         details.append(f"{len(paths)} file(s), such as {paths[0]}, were missing or damaged and have been repaired")
+    if error := find_ledger_damage(layout):
+        details.append(f"{error}; if it is corrupt, a serving or starting site rebuilds it from the mirror")
     details += (f"every copy of {name} is deleted; restore it from a backup" for name in list_deleted_stores(layout))
     if details:
         raise InputError("; ".join(details))

@@ -167,6 +167,14 @@ class Ledger:
                 cause = error.strerror if isinstance(error, OSError) else error
                 raise LedgerError(f"the ledger is unavailable: {cause}") from error
 
+    def verify_file(self) -> None:
+        """Raise `LedgerError` if the file is corrupt. A new connection reads it, because SQLite caches pages."""
+        with self._lock:
+            self.close()
+        with self._open_transaction() as database:
+            database.execute("BEGIN")
+            verify_database(database, read_format_version(database))
+
     def store_records(
         self, records: Sequence[RunRecord], peer_cursor: tuple[str, Cursor] | None = None
     ) -> list[tuple[RunRecord | None, RunRecord]]:

@@ -14,7 +14,6 @@ from msgspec.structs import replace
 
 from fedmatch.arrays import encode_arrays
 from fedmatch.deploy.backup import restore_backup, write_backup
-from fedmatch.errors import InputError
 from fedmatch.pki.authority import install_crl, revoke_node
 from fedmatch.protocol import messages
 from fedmatch.protocol.calls import CallOutput
@@ -155,17 +154,21 @@ def test_backup_has_the_log_and_duplicates_no_audit_entry(sites, tmp_path, is_mi
         apply_log(restored.directory)
 
 
-def test_backup_with_a_logged_audit_entry_is_replaced_only_while_the_site_has_that(sites, tmp_path):
+def test_audit_entry_that_only_the_previous_backup_has_logged_is_kept(sites, tmp_path):
     start_run(sites)
     layout, (name,) = sites.rna.layout, LogSegments(sites.rna.layout).list_names()
     write_backup(layout.directory, path := tmp_path / "backup.zip")
     write_backup(layout.directory, path)
     apply_whole_log(sites.rna)
     write_backup(layout.directory, shutil.copy(path, tmp_path / "copy.zip"))
-    for audit_path in layout.directory.glob(f"*/audit/{name}.*"):
+    expected = sorted(map(repr, read_audit_entries(layout)))
+    for audit_path in layout.directory.glob(f"*/audit/{name}.*"):  # The same state follows a commit that has failed.
         audit_path.unlink()
-    with pytest.raises(InputError, match=f"not replaced.*some entries of audit/{name}"):
-        write_backup(layout.directory, path)
+    assert len(list(read_audit_entries(layout))) < len(expected)
+    assert not write_backup(layout.directory, path).losses
+    restore_backup(path, tmp_path / "restored")
+    for directory in (layout.directory, tmp_path / "restored"):
+        assert sorted(map(repr, read_audit_entries(load_layout(directory)))) == expected
 
 
 @pytest.mark.parametrize("erasure", ["removal", "withdrawal"])

@@ -1,3 +1,5 @@
+from contextlib import nullcontext
+
 import pytest
 from msgspec.structs import replace
 
@@ -6,7 +8,7 @@ from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import CellFilter, Link, Parameters, Spec
 from fedmatch.site.governance.policy import load_policy, write_policy
 
-HEADER = 'researchers = ["ada"]\npartners = ["*"]\ndatasets = ["*"]\nreleased_genes = ["GNLY"]\n'
+HEADER = 'researchers = ["ada"]\npartners = ["*"]\ndatasets = ["*", "tumours"]\nreleased_genes = ["GNLY"]\n'
 
 
 @pytest.fixture
@@ -82,6 +84,41 @@ def test_invalid_dataset_table_forbids_everything(parse_policy, line):
     with pytest.raises(PolicyError, match="invalid") as error:
         parse_policy(f"[dataset.blood]\n{line}")
     assert "[dataset.blood]" in str(error.value.__cause__)
+
+
+@pytest.mark.parametrize(
+    ("line", "is_restriction"),
+    [
+        ('researchers = ["ada", "bo"]', False),
+        ('partners = ["north"]', True),
+        ("min_metacell_donors = 1", False),
+        ("min_metacell_size = 11", True),
+        ("atlas_embedding = true", False),
+        ("mix_lineages = false", True),
+        ("retention_days = 30", True),
+    ],
+)
+def test_only_a_restriction_needs_a_known_name(parse_policy, line, is_restriction):
+    with pytest.raises(PolicyError) if is_restriction else nullcontext():
+        assert parse_policy(f"format_version = 3\n[dataset.unknown]\n{line}").dataset
+
+
+@pytest.mark.parametrize("datasets", ['["tumours"]', '["*"]'])
+def test_table_of_an_unknown_name_forbids_everything(site, cohort, datasets):
+    def load_table(name, *arguments):
+        site.layout.policy_path.write_text(
+            f"datasets = {datasets}\nresearchers = ['ada']\n[dataset.{name}]\nresearchers = []"
+        )
+        return load_policy(site.layout.policy_path, *arguments)
+
+    with pytest.raises(PolicyError) as error:
+        load_table("tumors", "tumours")
+    assert "[dataset.tumors] names no prepared dataset" in str(error.value.__cause__)
+    assert load_table("blood", "blood").dataset
+    site.prepare_cells("blood", cohort)
+    assert load_table("blood").dataset
+    site.run_command("remove-dataset", "blood")
+    assert load_table("blood").dataset
 
 
 def test_donor_column_is_required_unless_the_floor_is_lowered(parse_policy):

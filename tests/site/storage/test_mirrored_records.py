@@ -1,5 +1,6 @@
 import errno
 import shutil
+import sqlite3
 import time
 from contextlib import closing
 from unittest.mock import Mock
@@ -11,7 +12,8 @@ from fedmatch.protocol.messages import Cursor
 from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.site.state import content
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.records import SiteLedger, read_site_record
+from fedmatch.site.storage.records import SiteLedger, find_ledger_damage, list_site_records, read_site_record
+from fedmatch.site.storage.runs import RunStorage
 from fedmatch.transport.config import NodeConfig
 from tests.protocol.test_records import COMMITS, RECORD, SETTLED
 from tests.replication.test_ledger import create_ended_run, restore_backup
@@ -31,7 +33,7 @@ def ledger(layout):
 
 
 def fill_mirror(monkeypatch):
-    def raise_disk_full(*_):
+    def raise_disk_full(*_, **options):
         raise OSError(errno.ENOSPC, "No space left on device")
 
     monkeypatch.setattr(content, "write_file", raise_disk_full)
@@ -82,6 +84,26 @@ def test_a_quarantined_ledger_is_refilled_before_a_peer_reads_it(ledger):
     with pytest.raises(LedgerError):
         ledger.read_record(RECORD.run_id)
     assert ledger.read_page(Cursor(), RECORD.request.rna_site).records == (RECORD,)
+
+
+def test_a_command_reads_the_mirror_of_a_corrupt_ledger_and_has_the_owner_rebuild_it(layout, ledger):
+    with closing(sqlite3.connect(layout.data_directory / "ledger.sqlite")) as database, database:
+        database.execute("UPDATE runs SET checksum = checksum + 1")
+    assert list_site_records(layout) == [RECORD]
+    with pytest.raises(LedgerError):
+        ledger.read_page(Cursor(), "site without runs")
+    assert ledger.read_page(Cursor(), RECORD.request.rna_site).records == (RECORD,)
+    assert not find_ledger_damage(layout)
+
+
+def test_a_record_that_neither_copy_gives_is_not_taken_for_absent(layout, ledger):
+    ledger.close()
+    (layout.data_directory / "ledger.sqlite").write_bytes(b"corrupt" * 1000)
+    RunStorage(layout).write_result(RECORD.run_id, "0" * 64, b"cells")
+    shutil.rmtree(layout.mirror_directory)
+    for read in (list_site_records, lambda layout: read_site_record(layout, RECORD.run_id)):
+        with pytest.raises(LedgerError):
+            read(layout)
 
 
 def test_a_record_that_only_the_ledger_has_updated_is_mirrored_by_a_repair(layout, ledger):

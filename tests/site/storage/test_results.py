@@ -99,7 +99,7 @@ def test_unreadable_copy_is_skipped_but_two_are_not_a_loss(archive, directory, s
 
 
 def test_full_mirror_postpones_the_migration(archive, directory, storage, monkeypatch):
-    def write_file(path, *parts):
+    def write_file(path, *parts, **options):
         if path.is_relative_to(directory / "mirror"):
             raise OSError(28, "No space left on device")
         original(path, *parts)

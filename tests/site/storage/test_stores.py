@@ -15,7 +15,7 @@ from fedmatch.site.governance.verification import repair_site_files, repair_stor
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.releases import create_release_store, write_release
 from fedmatch.site.storage.replays import create_loss_error, write_replay_failures
-from fedmatch.site.storage.segments import create_audit_store, encode_line, write_logged_lines
+from fedmatch.site.storage.segments import create_audit_store, encode_line, list_incomplete_segments, write_logged_lines
 from fedmatch.transport.config import NodeConfig
 from tests.archives.archive import extract_archive
 from tests.archives.exports import assert_same_export
@@ -54,6 +54,30 @@ def test_a_changed_audit_line_is_replaced_by_its_intact_copy(layout, disk):
     assert list(read_audit_entries(layout)) == expected
     assert [damage.paths for damage in repair_stored_files(layout)] == [(path,)]
     assert path.read_bytes() == content
+
+
+@pytest.mark.parametrize("position", [30, "line break", -1])
+@pytest.mark.parametrize("other_copy", ["deleted", "same damage", "other damage"])
+def test_audit_line_without_an_intact_copy_stays_reported(layout, position, other_copy):
+    fields = {"kind": "scores", "server": "hub", "recipient": "south", "content": {}, "digest": ""}
+    lines = tuple(encode_line(AuditEntry(byte_count=byte_count, **fields)) for byte_count in range(4))
+    write_logged_lines(store := create_audit_store(layout), "0", lines)
+    paths = store.get_paths("0.log.jsonl")
+    content, index = paths[0].read_bytes(), len(lines[0]) if position == "line break" else position
+    for path, offset in zip(
+        paths, (index, 2 * len(lines[0]) + 30 if other_copy == "other damage" else index), strict=True
+    ):
+        (damaged := bytearray(content))[offset] ^= 1
+        path.write_bytes(damaged)
+    if other_copy == "deleted":
+        paths[1].unlink()
+    is_lost = other_copy != "other damage"
+    assert [damage.is_lost for damage in repair_stored_files(layout)] == [is_lost]
+    assert [damage.is_lost for damage in repair_stored_files(layout)] == [True] * is_lost
+    assert list_incomplete_segments(layout) == paths[:is_lost]
+    assert (len(list(read_audit_entries(layout))) < len(lines)) == is_lost
+    paths[1].write_bytes(content)
+    assert not list_incomplete_segments(layout)
 
 
 @pytest.mark.parametrize("copy_index", [0, 1])

@@ -12,7 +12,7 @@ import pytest
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
-from fedmatch.site.state.identity import end_restored_state
+from fedmatch.site.state.identity import end_restored_state, is_restored
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.tombstones import write_run_tombstone
@@ -36,14 +36,14 @@ def directory(archive, tmp_path):
 
 
 @contextmanager
-def inject_io_errors(root):
+def inject_io_errors(*roots, functions=((io, "open"), (os, "open"), (os, "stat"), (os, "scandir"), (os, "listdir"))):
     def call_or_fail(function, path, *arguments, **options):
-        if not isinstance(path, int) and Path(os.fsdecode(path)).is_relative_to(root):
+        if not isinstance(path, int) and any(map(Path(os.fsdecode(path)).is_relative_to, roots)):
             raise OSError(errno.EIO, os.strerror(errno.EIO), str(path))
         return function(path, *arguments, **options)
 
     with pytest.MonkeyPatch.context() as patch:
-        for module, name in ((io, "open"), (os, "open"), (os, "stat"), (os, "scandir"), (os, "listdir")):
+        for module, name in functions:
             patch.setattr(module, name, partial(call_or_fail, getattr(module, name)))
         yield
 
@@ -123,3 +123,21 @@ def test_export_reads_the_intact_disk_if_the_listing_of_the_other_is_cached(arch
         for path in list((directory / disk).iterdir()):
             stack.enter_context(inject_io_errors(path))
         assert load_result(directory, archive.run_ids["released"]).obs.equals(expected.obs)
+
+
+@pytest.mark.parametrize("pattern", ["*", ".caught-up", "ledger.sqlite"])
+def test_export_and_backup_survive_files_that_fail_in_readable_directories(archive, directory, disk, tmp_path, pattern):
+    """After the loss of its device, ext4 still opens its cached directories."""
+    end_restored_state(layout := load_layout(directory))
+    expected, paths = (
+        load_result(directory, run_id := archive.run_ids["released"]),
+        list((directory / disk).rglob(pattern)),
+    )
+    with ExitStack() as stack:
+        for path in list(filter(Path.is_file, paths)):
+            if path.name == "ledger.sqlite":  # SQLite does not open it through Python.
+                path.write_bytes(b"corrupt" * 1000)
+        stack.enter_context(inject_io_errors(*filter(Path.is_file, paths), functions=((io, "open"), (os, "open"))))
+        assert not is_restored(layout)
+        assert load_result(directory, run_id).obs.equals(expected.obs)
+        assert len(write_backup(directory, tmp_path / "backup.zip").losses) <= (pattern == "*")

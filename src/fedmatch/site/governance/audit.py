@@ -91,14 +91,23 @@ def read_audit_entries(layout: SiteLayout) -> Iterator[AuditEntry]:
                 continue
 
 
+def _list_partner_run_ids(layout: SiteLayout, partner: str) -> set[str]:
+    """Raise `NotFoundError` for an unknown `partner`, because a misspelt name must not look as if nothing had left."""
+    run_ids: dict[str, set[str]] = {}
+    for entry in read_audit_entries(layout):
+        for name in filter(None, (entry.recipient, entry.content.get("partner"))) if entry.run_id else ():
+            run_ids.setdefault(name, set()).add(entry.run_id or "")
+    if partner not in run_ids:
+        names = ", ".join(sorted(run_ids.keys() - {"shards", "researchers"})) or "none"
+        raise NotFoundError(f"the audit log has no run with a site {partner}; its partners are: {names}")
+    return run_ids[partner]
+
+
 def select_audit_entries(
     layout: SiteLayout, run_id: str | None, partner: str | None, since: datetime | None
 ) -> Iterator[AuditEntry]:
     """Yield the entries that meet every given condition. Those of `partner` are all entries of the runs with it."""
-    partner_run_ids = set[str | None]()
-    if partner is not None:
-        entries = read_audit_entries(layout)
-        partner_run_ids = {item.run_id for item in entries if partner in (item.recipient, item.content.get("partner"))}
+    partner_run_ids = set() if partner is None else _list_partner_run_ids(layout, partner)
     for entry in read_audit_entries(layout):
         run_ids = entry.names if entry.kind == "withdrawal" else filter(None, [entry.run_id])
         if partner is not None and partner_run_ids.isdisjoint(run_ids):

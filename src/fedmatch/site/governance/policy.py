@@ -2,16 +2,20 @@
 
 import math
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal, Protocol
 
 import msgspec
 
-from fedmatch.errors import InputError, PolicyError
+from fedmatch.errors import FedmatchError, InputError, PolicyError
 from fedmatch.links.resolve import resolve_links, select_linkable_genes
 from fedmatch.protocol.records import Name, RunRequest
 from fedmatch.protocol.spec import Link, Side
+from fedmatch.site.state import kinds
+from fedmatch.site.storage.catalog import create_catalog_store, list_removed_names
+from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import read_small_file, write_file
 
 if TYPE_CHECKING:
@@ -80,7 +84,7 @@ mix_lineages = true
 # With inf it keeps every run. A run that an atlas uses always stays.
 retention_days = inf
 
-# A table replaces any of these keys, except datasets, for one dataset:
+# A table replaces any of these keys, except datasets, for one dataset, which is prepared or named in datasets:
 # [dataset.tumours]
 # researchers = ["ada"]
 # min_metacell_donors = 5
@@ -302,13 +306,42 @@ def _decode_policy(data: bytes) -> Policy:
     return msgspec.convert({"mix_lineages": fields["format_version"] not in (1, 2)} | fields, Policy)
 
 
-def load_policy(path: Path) -> Policy:
+def _is_restricted(policy: Policy, dataset_name: str) -> bool:
+    """Return whether the table of `dataset_name` forbids anything that the defaults allow."""
+    defaults, rules = policy.get_rules(""), policy.get_rules(dataset_name)
+
+    def is_stricter(key: str) -> bool:
+        default, value = getattr(defaults, key), getattr(rules, key)
+        if isinstance(default, tuple):
+            return not set(default) <= set(value)
+        return bool(value > default if key.startswith("min_") else value < default)
+
+    return any(map(is_stricter, policy.dataset[dataset_name]))
+
+
+def _check_table_names(policy: Policy, directory: Path, new_dataset_name: str | None) -> None:
+    """A restriction under a misspelt name would not apply. The table of a removed dataset is harmless."""
+    for name in policy.dataset.keys() - {*policy.datasets, new_dataset_name}:
+        if not (directory / kinds.CATALOG.name / f"{name}.json").exists() and _is_restricted(policy, name):
+            with suppress(FedmatchError):  # Without the mirror or the tombstones, the name stays unknown.
+                layout = load_layout(directory)
+                if create_catalog_store(layout).has_file(f"{name}.json") or name in list_removed_names(layout):
+                    continue
+            raise ValueError(
+                f"[dataset.{name}] names no prepared dataset; correct the name, delete the table, or list the name in "
+                "datasets until it is prepared"
+            )
+
+
+def load_policy(path: Path, new_dataset_name: str | None = None) -> Policy:
     """Read the policy. It is read for every decision, so an edit takes effect at once.
 
+    `new_dataset_name` is about to be prepared, so it may have a table.
     The error's message may leave the site; its cause, which may quote the file, does not.
     """
     try:
-        return _decode_policy(read_small_file(path))
+        _check_table_names(policy := _decode_policy(read_small_file(path)), path.parent, new_dataset_name)
+        return policy
     except (OSError, ValueError, msgspec.DecodeError) as error:
         raise PolicyError("the policy file is missing or invalid") from error
 

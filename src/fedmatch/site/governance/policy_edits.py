@@ -1,9 +1,10 @@
 """Audits each state of the policy that the serving site has read, in a segment of its own."""
 
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 import msgspec
 
+from fedmatch.checksums import has_valid_checksum
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.governance.audit import POLICY_KIND, AuditEntry
 from fedmatch.site.governance.policy import Policy
@@ -27,8 +28,9 @@ def _list_settings(policy: Policy | None) -> dict[str, str]:
 def audit_policy(layout: SiteLayout, policy: Policy | None) -> None:
     """Write an entry with all settings, which names those that differ from the previous entry's, unless none does."""
     store, settings, previous = create_audit_store(layout), _list_settings(policy), dict[str, str]()
-    if (segments := sorted(store.list_names(f"*{_SUFFIX}"))) and (lines := store.read_file(segments[-1])):
-        previous = msgspec.json.decode(lines[0], type=AuditEntry).content
+    segments = store.list_names(f"*{_SUFFIX}")
+    for line in filter(has_valid_checksum, (store.read_file(segments[-1]) or ()) if segments else ()):
+        previous = msgspec.json.decode(line, type=AuditEntry).content
     if settings == previous:
         return
     changed = [key for key in settings | previous if settings.get(key) != previous.get(key) and key != "is_valid"]
@@ -42,4 +44,6 @@ def audit_policy(layout: SiteLayout, policy: Policy | None) -> None:
         byte_count=0,
         digest=digest,
     )
-    store.write_file(f"{datetime.now(UTC):{TIME_FORMAT}}{_SUFFIX}", (encode_line(entry),))
+    times = [datetime.strptime(name, TIME_FORMAT + _SUFFIX).replace(tzinfo=UTC) for name in segments[-1:]]
+    name_time = max([entry.time, *(time + timedelta(microseconds=1) for time in times)])  # The clock may step back.
+    store.write_file(f"{name_time:{TIME_FORMAT}}{_SUFFIX}", (encode_line(entry),))

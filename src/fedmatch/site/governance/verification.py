@@ -26,7 +26,7 @@ from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.releases import create_release_store
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.secret import create_secret_store, repair_secret_fingerprint
-from fedmatch.site.storage.segments import create_audit_store
+from fedmatch.site.storage.segments import create_audit_store, has_lost_lines
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES, create_tombstone_store
 
 
@@ -64,7 +64,9 @@ def repair_stored_files(layout: SiteLayout) -> Iterator[Damage]:
     with closing(SiteLedger(layout, is_owner=False)) as ledger:
         for store in list_stores(layout, ledger):
             for status in map(store.repair_file, store.list_names()):
-                if status.damaged_paths:
+                if store.kind == kinds.AUDIT.description and has_lost_lines(status):
+                    yield Damage(store.kind, status.name, tuple(store.get_paths(status.name)), is_lost=True)
+                elif status.damaged_paths:
                     yield Damage(store.kind, status.name, status.damaged_paths, status.is_lost)
 
 

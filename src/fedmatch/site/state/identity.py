@@ -48,13 +48,17 @@ def is_restored(layout: Directories) -> bool:
 
     `fedmatch restore` leaves an invalid ctime marker in the node directory, and `site confirm-withdrawals` a valid one.
     """
-    has_only_copy = _holds_for_any(is_copy, layout.mirror_directory) and not has_valid_ctime_marker(
-        layout.data_directory
-    )
+    is_data_current = _holds_for_any(has_valid_ctime_marker, layout.data_directory)
+    has_only_copy = _holds_for_any(is_copy, layout.mirror_directory) and not is_data_current
     is_from_backup = (has_ctime_marker(layout.directory) or has_only_copy) and not has_valid_ctime_marker(
         layout.directory
     )
-    return is_from_backup or is_copy(layout.data_directory)
+    try:
+        return is_from_backup or is_copy(layout.data_directory)
+    except OSError:
+        if _holds_for_any(has_valid_ctime_marker, layout.mirror_directory):
+            return False
+        raise
 
 
 def has_regained_tombstones(layout: Directories) -> bool:

@@ -46,6 +46,11 @@ def lock_datasets(layout: SiteLayout) -> AbstractContextManager[None]:
     return lock_file(_get_lock_path(layout))
 
 
+def freeze_datasets(layout: SiteLayout) -> AbstractContextManager[None]:
+    """Exclude only the holders of `lock_datasets`, so that a slow backup delays no release and no filter."""
+    return lock_file(_get_lock_path(layout), is_shared=True)
+
+
 def lock_withdrawals(layout: SiteLayout, *, is_blocking: bool = True) -> AbstractContextManager[None]:
     """Exclude the search of a withdrawal, so that it misses no new dataset. Take it before `lock_datasets`."""
     return lock_file(layout.directory / "withdrawal.lock", is_blocking=is_blocking)

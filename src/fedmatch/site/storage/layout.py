@@ -9,13 +9,17 @@ import os
 import shutil
 import tempfile
 import weakref
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedmatch.errors import InputError, UnavailableError, is_transient_error
+from fedmatch.errors import FedmatchError, InputError, UnavailableError, is_transient_error
+from fedmatch.pki.authority import REQUEST_FILE
+from fedmatch.pki.certificates import get_identity, read_certificate, read_signing_request
+from fedmatch.pki.identity import CERTIFICATE_FILE, Identity
 from fedmatch.site.state import kinds
 from fedmatch.site.state.volumes import check_former_directories, open_volume, record_mount_points
 from fedmatch.storage.files import open_descriptor
@@ -90,14 +94,26 @@ class SiteLayout:
             raise UnavailableError(f"{self.disk_error}, and the other disk lacks an intact copy of a required file")
 
 
+def _read_own_identity(directory: Path) -> Identity | None:
+    """A missing or damaged certificate must prevent neither a preparation nor an erasure."""
+    with suppress(FedmatchError, OSError):
+        return get_identity(read_certificate(directory / CERTIFICATE_FILE))
+    with suppress(FedmatchError, OSError):
+        return get_identity(read_signing_request(directory / REQUEST_FILE))
+    return None
+
+
 def load_layout(directory: Path) -> SiteLayout:
-    return SiteLayout(directory, load_node_config(directory))
+    config = load_node_config(directory)
+    if (identity := _read_own_identity(directory)) and identity.role != "site":
+        raise InputError(f"{directory} is the directory of {identity}, expected a site")
+    return SiteLayout(directory, config)
 
 
 def _open_any_entry(directory: Path) -> None:
-    """Raise `OSError` if no entry can be opened. The listing itself may come from the kernel's cache."""
+    """Raise `OSError` if no file can be opened. The kernel's cache can still list and open directories."""
     errors = []
-    for path in directory.iterdir():
+    for path in (path for path in directory.iterdir() if not os.path.isdir(path)):  # noqa: PTH112
         try:
             with open_descriptor(path, os.O_RDONLY | os.O_NONBLOCK):
                 return

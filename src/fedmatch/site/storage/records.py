@@ -8,8 +8,8 @@ import math
 import os
 import threading
 import time
-from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 
 from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Cursor, Page
@@ -19,8 +19,11 @@ from fedmatch.site.state import kinds
 from fedmatch.site.state.blobs import FileStatus, MirroredStore, create_content_store
 from fedmatch.site.state.log_segments import LogSegments
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.storage.files import open_descriptor
 
 _LOCK_COUNT = 64
+_VERIFICATION_REQUEST = "verify-ledger"
+"""An empty file in the data directory, by which a command tells the serving site that it could not read the ledger."""
 _MERGED_TIME_SETTING = "mirror_merged_time"
 """A time of the mirror's clock. The ledger includes the files that are older, so a start does not read them."""
 _MERGED_TIME_LAG_SECONDS = 10.0
@@ -46,10 +49,18 @@ class _RecordStore(MirroredStore[RunRecord]):
     ledger: "SiteLedger"
 
     def _list_root_names(self, pattern: str) -> list[set[str]]:
-        return [self.ledger.list_all_run_ids(), *super()._list_root_names(pattern)]
+        names = super()._list_root_names(pattern)
+        with self.ledger.tolerate_damage():
+            names.append(self.ledger.list_all_run_ids())
+        return names
 
     def verify_file(self, name: str) -> FileStatus[RunRecord]:
-        stored, status = self.ledger.read_record(name), super().verify_file(name)
+        stored = None
+        with self.ledger.tolerate_damage() as errors:
+            stored = self.ledger.read_record(name)
+        status = super().verify_file(name)
+        if errors and status.content is None:
+            raise errors[0]
         if stored is None:
             return status
         record = merge_records(status.content, stored)
@@ -66,6 +77,28 @@ class SiteLedger(Ledger):
         self._run_locks = [threading.Lock() for _ in range(_LOCK_COUNT)]
         self._restore_lock = threading.Lock()
         self._needs_restore, self._next_advance_time = is_owner, 0.0 if is_owner else math.inf
+        self._request_path = layout.data_directory / _VERIFICATION_REQUEST
+        self.read_error: LedgerError | None = None
+        """The last error after which a command has read the mirror alone."""
+
+    @contextmanager
+    def tolerate_damage(self) -> Iterator[list[LedgerError]]:
+        """In a command, yield a list that gets the block's `LedgerError`, and ask the site to verify its ledger."""
+        errors: list[LedgerError] = []
+        try:
+            yield errors
+        except LedgerError as error:
+            if self._is_owner:
+                raise
+            errors.append(error)
+            self.read_error = error
+            with suppress(OSError), open_descriptor(self._request_path, os.O_WRONLY | os.O_CREAT):
+                pass
+
+    def _verify_on_request(self) -> None:
+        with suppress(OSError):  # Usually there is none.
+            self._request_path.unlink()
+            self.verify_file()
 
     def list_all_run_ids(self) -> set[str]:
         with self._open_transaction() as database:
@@ -109,6 +142,8 @@ class SiteLedger(Ledger):
         super()._quarantine_database()
 
     def read_page(self, cursor: Cursor, site: str | None, is_selected: Callable[[str], bool] = bool) -> Page:
+        if self._is_owner:
+            self._verify_on_request()
         self.restore_records()
         return super().read_page(cursor, site, is_selected)
 
@@ -144,17 +179,24 @@ class RecordReader:
     def __init__(self, layout: SiteLayout, run_id: str | None = None) -> None:
         """With `run_id`, it serves only that run."""
         self._logged_records = LogSegments(layout).read_records(run_id)
-        self._ledger = SiteLedger(layout, is_owner=False)
+        self._ledger, self._result_roots = SiteLedger(layout, is_owner=False), kinds.RESULTS.get_roots(layout)
 
     def close(self) -> None:
         self._ledger.close()
 
     def read_record(self, run_id: str) -> RunRecord | None:
-        stored, logged = self._ledger.read_merged_record(run_id), self._logged_records.get(run_id)
+        stored, logged = None, self._logged_records.get(run_id)
+        with suppress(LedgerError) if logged else nullcontext():  # A logged record is whole.
+            stored = self._ledger.read_merged_record(run_id)
         return merge_records(stored, logged) if logged else stored
 
     def list_run_ids(self) -> list[str]:
-        return sorted({*self._ledger.store.list_names(), *self._logged_records})
+        run_ids = {*self._ledger.store.list_names(), *self._logged_records}
+        if error := self._ledger.read_error:  # A mirror that has just been replaced lacks records.
+            paths = (path for root in self._result_roots for path in root.glob(kinds.RESULTS.pattern))
+            if not run_ids.issuperset(path.name for path in paths):
+                raise error
+        return sorted(run_ids)
 
 
 def read_site_record(layout: SiteLayout, run_id: str) -> RunRecord | None:
@@ -173,3 +215,11 @@ def list_site_records(layout: SiteLayout) -> list[RunRecord]:
     with closing(RecordReader(layout)) as reader:
         records = filter(None, map(reader.read_record, reader.list_run_ids()))
         return sorted((record for record in records if record.tombstone is None), key=lambda item: -item.sort_time)
+
+
+def find_ledger_damage(layout: SiteLayout) -> LedgerError | None:
+    """Read the whole ledger. A serving site rebuilds it within seconds after this has returned an error."""
+    with closing(SiteLedger(layout, is_owner=False)) as ledger:
+        with ledger.tolerate_damage():
+            ledger.verify_file()
+        return ledger.read_error

@@ -115,10 +115,18 @@ class RunStorage:
         write_copies([root / run_id / checkpoint.version for root in roots], encode_content(checkpoint))
 
     def read_checkpoint(self, run_id: str, version: str) -> Checkpoint | None:
+        """A read error is raised only if no copy is intact."""
+        errors = []
         for root in self.checkpoint_roots:
-            checkpoint = read_content(root / run_id / version, Checkpoint)
+            try:
+                checkpoint = read_content(root / run_id / version, Checkpoint)
+            except OSError as error:
+                errors.append(error)
+                continue
             if checkpoint is not None and checkpoint.version == version:
                 return checkpoint
+        if errors:
+            raise errors[0]
         return None
 
     def list_checkpoints(self, run_id: str) -> tuple[str, ...]:
@@ -177,7 +185,7 @@ class RunStorage:
             self.result_store.delete_file(run_id)
             return
         encoded_arrays = redact_cells(status.content.arrays, is_erased)
-        may_need_checkpoint = self.read_checkpoint(run_id, status.content.version) is not None  # In format version 1.
+        may_need_checkpoint = any((root / run_id).exists() for root in self.checkpoint_roots)  # In format version 1.
         if encoded_arrays != status.content.arrays or status.damaged_paths or may_need_checkpoint:
             use_time = self.read_use_time(run_id)
             self.write_result(run_id, status.content.version, encoded_arrays)

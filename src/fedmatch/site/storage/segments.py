@@ -10,7 +10,7 @@ import msgspec
 
 from fedmatch.checksums import append_checksum, has_invalid_checksum, has_valid_checksum
 from fedmatch.site.state import kinds
-from fedmatch.site.state.blobs import MirroredStore, create_store
+from fedmatch.site.state.blobs import FileStatus, MirroredStore, create_store
 from fedmatch.site.state.log_segments import AuditLineEntry, LogSegments
 from fedmatch.site.storage.layout import SiteLayout
 
@@ -37,11 +37,20 @@ def _verify_line(line: bytes) -> bytes | None:
 
 
 def _read_lines(path: Path) -> Lines | None:
-    """Return the intact lines, or None if there are none and the content is not a first line torn by a crash."""
-    content = path.read_bytes()
-    lines = tuple(dict.fromkeys(filter(None, map(_verify_line, content.splitlines()))))
-    is_torn = b"\n" not in content and content[:1] in b"{\0"
-    return lines if lines or is_torn else None
+    """Return the lines, with the corrupt ones as they are, or None if all are corrupt.
+
+    Releases up to 0.4.0 appended to a segment, so its last line may be torn. What that line describes was never sent.
+    """
+    *lines, tail = path.read_bytes().split(b"\n")
+    is_torn = not path.name.endswith(LOG_SUFFIX) and tail[:1] in b"{\0" and not _verify_line(tail[:-1])
+    if tail and (_verify_line(tail) or not is_torn):
+        lines.append(tail)
+    verified = tuple(dict.fromkeys(_verify_line(line) or line for line in lines))
+    return verified if _select_intact_lines(verified) or (is_torn and not lines) else None
+
+
+def _select_intact_lines(lines: Lines) -> Lines:
+    return tuple(filter(has_valid_checksum, lines))
 
 
 def _encode_lines(lines: Lines) -> tuple[bytes, ...]:
@@ -49,8 +58,17 @@ def _encode_lines(lines: Lines) -> tuple[bytes, ...]:
 
 
 def _merge_lines(first: Lines, last: Lines) -> Lines:
-    """Return the union, in the order of the more complete copy."""
-    return tuple(dict.fromkeys(first + last if len(first) >= len(last) else last + first))
+    """Return the union, in the order of the more complete copy. It keeps corrupt lines that may be further entries."""
+
+    def count_bytes(lines: Lines) -> int:
+        """The result is one too high for a copy whose last line break is damaged."""
+        return sum(map(len, _encode_lines(lines)))
+
+    copies = sorted((first, last), key=lambda lines: -len(_select_intact_lines(lines)))
+    union = _select_intact_lines(tuple(dict.fromkeys(copies[0] + copies[1])))
+    if (union and union in copies) or count_bytes(union) + 1 >= max(map(count_bytes, copies)):
+        return union
+    return tuple(dict.fromkeys(copies[0] + copies[1]))
 
 
 def create_audit_store(layout: SiteLayout) -> MirroredStore[Lines]:
@@ -73,4 +91,14 @@ def read_audit_segments(layout: SiteLayout, names: Container[str] | None = None)
     }
     for name in sorted({*store.list_names(), *logged_lines}):
         if names is None or name in names:
-            yield name, _merge_lines(store.read_file(name) or (), logged_lines.get(name, ()))
+            yield name, _select_intact_lines(_merge_lines(store.read_file(name) or (), logged_lines.get(name, ())))
+
+
+def has_lost_lines(status: FileStatus[Lines]) -> bool:
+    return status.is_lost or not all(map(has_valid_checksum, status.content or ()))
+
+
+def list_incomplete_segments(layout: SiteLayout) -> list[Path]:
+    """Return the first copy of each segment with an entry that no copy has intact."""
+    store = create_audit_store(layout)
+    return [store.get_paths(name)[0] for name in store.list_names() if has_lost_lines(store.verify_file(name))]

@@ -24,9 +24,10 @@ from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.cells import open_version_cells
 from fedmatch.site.storage.columns import ColumnStore
-from fedmatch.site.storage.datasets import lock_datasets
+from fedmatch.site.storage.datasets import freeze_datasets
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.source_check import check_source_is_unchanged
+from fedmatch.storage.files import lock_file
 from fedmatch.system import count_cores
 
 _MAX_THREAD_COUNT = 4
@@ -73,7 +74,7 @@ class DatasetSender:
     @contextmanager
     def _lock_store(self) -> Iterator[None]:
         layout, digest = self._layout, self._dataset.digest
-        with lock_datasets(layout):
+        with lock_file(layout.directory / "column-writes.lock"), freeze_datasets(layout):
             is_registered = any(self._registration.key == item.key for item in list_all_registrations(layout))
             if not is_registered or list_withdrawals(layout, digest):
                 raise ReleaseError("the dataset has been removed, or a donor has been withdrawn from it")
