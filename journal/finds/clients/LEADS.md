@@ -9,8 +9,8 @@ and exports with the sender's cells. No node was killed or cut off in these test
   donors, atlas and reports pass. One fails on an index's dtype: `test_fold_changes_of_linked_genes_and_markers_agree`. `match`, `annotate`
   and saving worked with scanpy 1.13.2, backed objects and views. `site inspect` printed the same for 8 files under both versions of pandas.
   With the lowest declared versions, including zarr 2.18, 1,237 tests pass. A consortium also ran on Python 3.14.
-- **R.** Seurat 5.5.1 and SingleCellExperiment 1.20 made the whole round trip, with label accuracies of 0.83 and 0.81. Of 10 directories with other
-  names and metadata, 6 were read correctly and 4 refused. None joined a wrong row.
+- **R.** Seurat 5.5.1 and SingleCellExperiment 1.20 made the whole round trip, with label accuracies of 0.83 and 0.81. Of 11 directories with various
+  names and metadata, `site inspect` read 7 and refused 4.
 - **Values,** on `teaseq` with random donors: as prepared, after a batch with reversed features, and after a withdrawal. The median correlation of
   the means by label with the sender's was at least 0.97 for named genes, both kinds of profile and both maps. Profiles also held for logarithms,
   z-scores, z-scores by donor, regressed values, Pearson residuals and scaled CyTOF markers. A sampled simulation of 700,000 cells gave 0.98.
