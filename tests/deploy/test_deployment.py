@@ -168,6 +168,17 @@ def test_copy_of_generated_files_admits_no_revoked_worker(tmp_path, revoker):
     assert deploy_workers(worker) == ["w1"]
 
 
+@pytest.mark.parametrize("keeps_first_site", [False, True])
+def test_worker_that_moves_to_another_site_gets_new_keys(tmp_path, keeps_first_site):
+    hub = Node("hub", "server", "hub.example", 8443)
+    north, south = (Node(name, "site", f"{name}.example") for name in ("north", "south"))
+    write_deployment(Inventory((hub, north, south), (worker := Worker("w1", "north", "w1.example", 8445),)), tmp_path)
+    nodes = (hub, south, *[north] * keeps_first_site)
+    write_deployment(Inventory(nodes, (replace(worker, site="south"),)), tmp_path)
+    assert not list_worker_directories(tmp_path / "nodes/north")
+    assert read_worker_config(tmp_path / "nodes/south/workers/w1") == read_worker_config(tmp_path / "nodes/w1")
+
+
 def test_worker_with_an_invalid_host_is_refused():
     with pytest.raises(InputError, match="invalid host"):
         WorkerConfig("w1", "w1..example", 8445, "0.0.0.0")

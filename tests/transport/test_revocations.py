@@ -6,6 +6,7 @@ from datetime import timedelta
 
 import pytest
 
+from fedmatch.cli.certs import revoke_certificates
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.authority import create_signing_request, install_bundle, install_crl, revoke_node, sign_request
 from fedmatch.pki.certificates import read_certificate
@@ -76,6 +77,12 @@ def test_list_of_a_restored_authority_is_refused_until_it_has_the_lost_revocatio
     install_crl(consortium.server, restored / "crl.pem")
     with pytest.raises(InputError, match="lacks 1 revocation"):
         install_crl(consortium.server, consortium.authority / "crl.pem")
+
+
+def test_revocation_that_adds_nothing_fails(consortium):
+    revoke_certificates(consortium.authority, "site-1")
+    with pytest.raises(InputError, match=r"nothing was revoked.*issued/site-1/"):
+        revoke_certificates(consortium.authority, "site-1")
 
 
 def test_corrupt_list_is_replaced_only_by_a_complete_one(consortium):

@@ -7,6 +7,7 @@ from typing import Annotated
 
 import typer
 
+from fedmatch.errors import InputError
 from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, ROLES
 from fedmatch.storage.files import register_node_owner
 
@@ -91,9 +92,14 @@ def renew_certificate(node_directory: _NodeDirectory) -> None:
 @app.command("revoke", epilog="Example: fedmatch certs revoke --authority ca --name protein-1")
 def revoke_certificates(authority_directory: _AuthorityDirectory, name: _Name) -> None:
     """Revoke every certificate of a node. This takes effect once a running node has installed the new list."""
-    from fedmatch.pki.authority import revoke_node
+    from fedmatch.pki.authority import ISSUED_DIRECTORY, revoke_node
 
-    revoked_count = revoke_node(authority_directory, name)
+    if not (revoked_count := revoke_node(authority_directory, name)):
+        raise InputError(
+            f"nothing was revoked: every certificate of {name} that this CA knows is in its list. If the CA was "
+            f"restored from a backup, copy each later certificate to {authority_directory / ISSUED_DIRECTORY / name}/ "
+            f"as a .pem file, and repeat this. Otherwise install {authority_directory / CRL_FILE} at the servers"
+        )
     print(f"Revoked {revoked_count} certificate(s) of {name}.")
     print(f"Send {authority_directory / CRL_FILE} to the servers and run `fedmatch certs install-crl` there.")
     print("They pass it on.")

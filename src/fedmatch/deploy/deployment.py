@@ -159,13 +159,13 @@ def _write_worker(directory: Path, worker: Worker, listen_host: str) -> None:
 def _remove_unlisted_workers(inventory: Inventory, directory: Path) -> None:
     """Revoke the generated workers that `inventory` lacks. A copy of the site's directory takes that to its host."""
     listed = {(worker.site, worker.name) for worker in inventory.workers}
-    for site in (node.name for node in inventory.nodes if node.role == "site"):
-        for path in list_worker_directories(site_directory := get_node_directory(directory, site)):
+    for site_directory in sorted(get_node_directory(directory, inventory.nodes[0].name).parent.iterdir()):
+        for path in list_worker_directories(site_directory):
             worker_directory = get_node_directory(directory, path.name)
             is_generated = (worker_directory / WORKER_FILE).exists() and (
                 read_worker_config(worker_directory).pair_id == read_worker_config(path).pair_id
             )
-            if is_generated and (site, path.name) not in listed:
+            if is_generated and (site_directory.name, path.name) not in listed:
                 remove_worker(site_directory, path.name)
                 delete_path(worker_directory)
 

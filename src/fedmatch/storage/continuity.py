@@ -25,10 +25,6 @@ def read_ctime_marker_inode(directory: Path) -> int:
     return (directory / _ID_NAME).stat().st_ino
 
 
-def count_ctime_marker_links(directory: Path) -> int:
-    return (directory / _ID_NAME).stat().st_nlink
-
-
 def read_ctime_marker_id(directory: Path) -> bytes:
     """Return the random content of the marker."""
     return (directory / _ID_NAME).read_bytes()

@@ -256,7 +256,6 @@ def test_refusal_without_servers_names_the_confirmation_that_ends_it():
     simulate_scenario(execute_schedule, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the original has the same inodes as its hard-link copy")
 def test_stopped_site_removes_after_a_hard_link_copy():
     async def execute_schedule(scenario):
         run_id, layout = await submit_run_with_external_mirror(scenario), get_layout(scenario)

@@ -29,3 +29,16 @@ def test_failed_deletion_is_raised(layout, monkeypatch):
         patch.setattr(os, "unlink", fail_deletion)
         with pytest.raises(OSError, match="Read-only"):
             remove_scratch_directories(layout)
+
+
+def test_partial_output_that_cannot_be_deleted_is_named_and_deleted_later(layout, tmp_path, caplog):
+    (output := tmp_path / ".backup.zip.0.tmp").mkdir()  # Its deletion fails also for root.
+    (directory := layout.data_directory / f"preparing-{'f' * 32}").mkdir(parents=True)
+    (directory / "output").symlink_to(output)
+    remove_scratch_directories(layout)
+    assert f"cannot delete {output}" in caplog.text
+    assert list(layout.directory.glob("*/preparing-[0-9a-f]*")) == [directory]
+    output.rmdir()
+    output.touch()
+    remove_scratch_directories(layout)
+    assert not output.exists() and not directory.exists()

@@ -7,11 +7,17 @@ from fedmatch.cli.withdraw import withdraw_site_donor
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.errors import InputError
 from fedmatch.site.commands.prepare import restore_dataset
+from fedmatch.site.donors.tokens import read_withdrawal_keys
+from fedmatch.site.governance.restriction_keys import read_dataset_restrictions
+from fedmatch.site.governance.staleness import check_site_is_current
+from fedmatch.site.governance.withdrawal import repeat_withdrawals
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.generations import store_reported_generations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.secret import create_secret_store, load_site_secret
 from tests.datasets.preparation.fixtures import generate_counts
+from tests.site.governance.cohorts import Site, create_cohort
 from tests.site.sites import create_site, prepare_counts, remove_servers
 
 
@@ -67,3 +73,17 @@ def test_backup_before_the_first_dataset_holds_the_secret(tmp_path):
     write_backup(layout.directory, tmp_path / "backup.zip")
     restore_backup(tmp_path / "backup.zip", tmp_path / "restored")
     assert load_site_secret(load_layout(tmp_path / "restored")) == load_site_secret(layout)
+
+
+def test_reinstalled_site_creates_no_second_secret_and_imports_no_withdrawn_donor(tmp_path):
+    original, reinstalled = (Site(tmp_path / name) for name in ("original", "reinstalled"))
+    original.prepare_cells("blood", create_cohort(), min_metacell_donors=3)
+    original.withdraw_donor("blood", "P1")
+    store_reported_generations(reinstalled.layout, read_dataset_restrictions(original.layout))
+    with pytest.raises(InputError, match="secret may be lost"):
+        reinstalled.prepare_cells("blood", create_cohort(), min_metacell_donors=3)
+    repeat_withdrawals(reinstalled.layout, read_withdrawal_keys(original.layout))
+    with pytest.raises(InputError, match="cannot attribute"):
+        check_site_is_current(reinstalled.layout)
+    reinstalled.run_command("confirm-withdrawals", "--yes")
+    check_site_is_current(reinstalled.layout)

@@ -19,11 +19,13 @@ from fedmatch.protocol.restrictions import (
 from fedmatch.replication.ledger import Ledger
 from fedmatch.replication.quorum import intersects_majorities
 from fedmatch.replication.verifier import RecordVerifier
-from fedmatch.site.donors.tokens import read_withdrawal_keys
+from fedmatch.site.donors.registry import read_registry
+from fedmatch.site.donors.tokens import PERSON_SCOPE, read_withdrawal_keys
 from fedmatch.site.state.identity import has_regained_tombstones, is_restored
 from fedmatch.site.storage.generations import store_reported_generations
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record
+from fedmatch.site.storage.secret import read_site_secret
 from fedmatch.storage.continuity import has_valid_ctime_marker
 from fedmatch.transport.servers import ServerPool
 
@@ -121,3 +123,10 @@ def check_site_is_current(layout: SiteLayout) -> None:
     """Before a preparation: raise `UnavailableError` if the site is known to lack a withdrawal."""
     check_not_restored(layout, None)
     check_keys(layout, (), fetch_generations(layout))
+    has_person_key = any(key.dataset_digest == PERSON_SCOPE for key in read_registry(layout).reported_keys)
+    if has_person_key and read_site_secret(layout) is None and not has_valid_ctime_marker(layout.directory):
+        raise InputError(
+            "the servers hold withdrawals that the site cannot attribute to its donors, because its secret is lost. "
+            "Restore a backup. Without one, stop the site, run `fedmatch site confirm-withdrawals --yes`, and leave "
+            "the withdrawn donors out with --exclude"
+        )

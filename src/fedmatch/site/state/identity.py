@@ -13,13 +13,11 @@ from fedmatch.errors import InputError
 from fedmatch.site.state.kinds import Directories
 from fedmatch.site.state.volumes import check_former_directories
 from fedmatch.storage.continuity import (
-    count_ctime_marker_links,
     delete_ctime_marker,
     has_ctime_marker,
     has_valid_ctime_marker,
     is_copy,
     read_ctime_marker_id,
-    read_ctime_marker_inode,
     write_ctime_marker,
 )
 from fedmatch.storage.files import create_directory, write_file
@@ -96,8 +94,9 @@ def list_shared_directories(layout: Directories) -> list[Path]:
 
 
 def _read_id_with_inode(layout: Directories) -> bytes:
+    """It is the inode of the marker's directory, which a copy with hard links does not share."""
     directory = layout.directory / _ID_MARKER_DIRECTORY
-    return b"%b %d" % (read_ctime_marker_id(directory), read_ctime_marker_inode(directory))
+    return b"%b %d" % (read_ctime_marker_id(directory), directory.stat().st_ino)
 
 
 def _read_user(directory: Path) -> bytes:
@@ -122,9 +121,7 @@ def read_user_id(directory: Path) -> bytes | None:
 def recover_directory_id(layout: Directories) -> bytes | None:
     """Return the id if a shared directory has its inode. Unlike a copy, a `chown -R` keeps that, but not the ctime."""
     with suppress(OSError):
-        has_hard_link_copy = count_ctime_marker_links(layout.directory / _ID_MARKER_DIRECTORY) > 1
-        content = _read_id_with_inode(layout)
-        if not has_hard_link_copy and content in map(_read_user, list_shared_directories(layout)):
+        if (content := _read_id_with_inode(layout)) in map(_read_user, list_shared_directories(layout)):
             return content.partition(b" ")[0]
     return None
 

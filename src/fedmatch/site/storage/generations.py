@@ -11,7 +11,7 @@ from pathlib import Path
 
 from fedmatch.protocol.restrictions import SUBJECT_LENGTH, Generation, GenerationRemoval, Restriction
 from fedmatch.protocol.versions import compute_digest
-from fedmatch.site.storage.catalog import Registration, list_all_registrations
+from fedmatch.site.storage.catalog import Registration, list_all_registrations, list_removed_keys
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import DatasetRemoval, read_tombstones
 from fedmatch.storage.files import create_directory, write_file
@@ -44,6 +44,13 @@ def store_reported_generations(layout: SiteLayout, restrictions: Iterable[Restri
 def is_superseded(layout: SiteLayout, registration: Registration) -> bool:
     """Return whether a server has reported a later generation, which the site has therefore lost."""
     return registration.generation < _read_reported_generation(layout, compute_subject(registration.info.name))
+
+
+def has_lost_dataset(layout: SiteLayout) -> bool:
+    """Return whether a server has reported a generation of a dataset that the site has neither stored nor removed."""
+    keys = {*(version.key for version in list_all_registrations(layout)), *list_removed_keys(layout)}
+    subjects = {compute_subject(key.name, digest) for key in keys for digest in (None, key.digest)}
+    return any(path.name.partition("-")[0] not in subjects for path in _get_directory(layout).glob("[0-9a-f]*"))
 
 
 def create_generation(layout: SiteLayout, name: str) -> int:

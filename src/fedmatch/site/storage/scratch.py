@@ -4,9 +4,11 @@ The exception is a directory with a resume marker. It stays for a week, unless a
 site's persons and datasets comes first.
 """
 
+import logging
 import os
 import re
 import shutil
+import subprocess
 import time
 import uuid
 from collections.abc import Iterator
@@ -36,6 +38,10 @@ lock.
 _OUTPUT_LINK = "output"
 _MARKER_NAME = "resume"
 _RESUME_SECONDS = 7 * 24 * 3600
+_DELETION_TIMEOUT_SECONDS = 2.0
+_DELETIONS: dict[Path, subprocess.Popen[bytes]] = {}
+"""The last attempt for each partial output that is not deleted yet."""
+_LOGGER = logging.getLogger(__name__)
 
 
 def create_resume_marker(layout: SiteLayout, key: str) -> str:
@@ -63,8 +69,26 @@ def _is_scratch_directory(path: Path) -> bool:
     return bool(re.fullmatch(SCRATCH_PREFIX + "[0-9a-f]{32}", path.name)) or os.access(path / _OWNER_LOCK, os.F_OK)
 
 
+def _delete_output(path: Path) -> bool:
+    """Return whether the partial output `path` is gone. Another process deletes it, because its volume may hang."""
+    if (process := _DELETIONS.get(path)) is None or process.poll():
+        process = subprocess.Popen(["rm", "-f", "--", path], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(_DELETION_TIMEOUT_SECONDS)
+    if process.poll() == 0:
+        _DELETIONS.pop(path, None)
+        return True
+    if path not in _DELETIONS:
+        _LOGGER.warning("cannot delete %s, the partial output of a killed command; it may hold cell-level data", path)
+    _DELETIONS[path] = process
+    return False
+
+
 def remove_scratch_directories(layout: SiteLayout) -> None:
-    """Delete the scratch directories of killed processes, and the partial output files that those link to."""
+    """Delete the scratch directories of killed processes, and the partial output files that those link to.
+
+    An output that cannot be deleted stays for a later call. It is outside the site, so it fails no erasure.
+    """
     with lock_file(layout.directory / _LISTING_LOCK):
         roots = layout.data_directory, layout.mirror_directory
         directories = [path for root in roots for path in root.glob(f"{SCRATCH_PREFIX}*")]
@@ -73,8 +97,8 @@ def remove_scratch_directories(layout: SiteLayout) -> None:
                 if _read_valid_marker(layout, directory):
                     continue
                 if (link := directory / _OUTPUT_LINK).is_symlink():
-                    if link.readlink().suffix == ".tmp":
-                        link.readlink().unlink(missing_ok=True)
+                    if link.readlink().suffix == ".tmp" and not _delete_output(link.readlink()):
+                        continue
                     link.unlink()
                 delete_path(directory)
 

@@ -58,7 +58,13 @@ def repair_secret_fingerprint(layout: SiteLayout) -> Path | None:
 def _check_no_earlier_secret(layout: SiteLayout) -> None:
     """A backup from before the secret has no fingerprint either, but the servers return the later runs."""
     from fedmatch.site.storage.catalog import list_all_registrations  # The catalog imports this module.
+    from fedmatch.site.storage.generations import has_lost_dataset
 
+    if has_lost_dataset(layout):
+        raise InputError(
+            "the site's secret may be lost, because its servers know of a dataset that it no longer has. Restore a "
+            "backup. If no earlier dataset had a donor floor, first prepare each of them again, without one"
+        )
     digests = {item.info.digest for item in list_all_registrations(layout)}
     for record in list_site_records(layout):
         spec = record.request.spec
