@@ -36,10 +36,13 @@ def create_axes(pair):
     return RunAxes(mean.astype("f4"), rotation.astype("f4"), np.zeros(1, "f4"), np.arange(METACELL_COUNT))
 
 
-def align_sites(pairs, references=None):
+def align_sites(pairs, references=None, versions=None):
     axes = {name: [create_axes(pair) for pair in sorted(pairs) if name in pair] for name in set().union(*pairs)}
     summaries = {
-        name: summarize_dataset(create_dataset(name), axes[name], (references or {}).get(name)) for name in axes
+        name: summarize_dataset(
+            create_dataset(name), axes[name], (references or {}).get(name), (versions or {}).get(name, 0)
+        )
+        for name in axes
     }
     alignments = align_datasets(summaries, pairs)
     positions = {
@@ -81,6 +84,14 @@ def test_update_keeps_the_axes_of_its_reference():
     distance = np.mean([measure_distance(aligned[name], earlier[name]) for name in earlier])
     assert distance == pytest.approx(alignments["p1"]["axis_shift"][0], abs=1e-4)
     assert distance < 0.15 < 1 < measure_distance(unaligned["r1"], earlier["r1"])
+
+
+def test_update_follows_only_the_newest_version_that_a_site_holds():
+    pairs = list(product(PROTEIN_SITES, RNA_SITES))
+    (first, _), (second, _) = align_sites(pairs[:4]), align_sites(pairs[2:])
+    assert measure_distance(first["r1"], second["r1"]) > 1
+    aligned, _ = align_sites(pairs, first | {"r1": second["r1"]}, dict.fromkeys(first, 1) | {"r1": 2})
+    assert measure_distance(aligned["r2"], second["r2"]) < 0.3
 
 
 def test_summary_depends_only_on_the_means_of_shared_populations():

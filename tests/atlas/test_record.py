@@ -48,7 +48,9 @@ def directory(tmp_path_factory):
 def create_version(directory):
     def create_version(datasets=DATASETS, kept_runs=()):
         requests = plan.plan_requests("researcher", SETTINGS, datasets)
-        return plan.create_version("immune", 1, SETTINGS, requests, partial(sign_statement, directory), kept_runs)
+        return plan.create_version(
+            "immune", 1, SETTINGS, datasets, requests, partial(sign_statement, directory), kept_runs
+        )
 
     return create_version
 

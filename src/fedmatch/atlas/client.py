@@ -98,7 +98,7 @@ class AtlasClient:
         _check_named_sites(settings, None, datasets)
         requests = plan.plan_requests(self._researcher, settings, datasets)
         version = view.status.version + 1 if view else 1
-        record = plan.create_version(name, version, settings, requests, self._sign_statement)
+        record = plan.create_version(name, version, settings, datasets, requests, self._sign_statement)
         return self._write_records("submission", name, [record])
 
     def update_atlas(
@@ -131,10 +131,11 @@ class AtlasClient:
         is_complete = status.state == "succeeded" and not status.reason
         reference_key = previous.key if is_complete and status.embedding == "complete" else header.reference_key
         record = plan.create_version(
-            name, header.version + 1, settings, requests, self._sign_statement, kept_runs, reference_key
+            name, header.version + 1, settings, datasets, requests, self._sign_statement, kept_runs, reference_key
         )
         run_ids = {run.run_id for run in record.runs}
-        if is_complete and (settings, run_ids) == (header.settings, pairs.keys()):
+        has_equal_labels = plan.list_transfers(record) == plan.list_transfers(previous)
+        if is_complete and has_equal_labels and (settings, run_ids) == (header.settings, pairs.keys()):
             return status
         commands = [RunCommand("cancel", r.run_id) for r in status.runs if not (r.is_terminal or r.run_id in run_ids)]
         supersession = plan.create_command(previous, "supersede", commands, self._sign_statement)

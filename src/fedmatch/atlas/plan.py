@@ -108,7 +108,7 @@ def _accept_inconclusive(spec: Spec) -> Spec:
 
 
 def _create_run(
-    request: RunRequest, settings: AtlasSettings, kept_runs: Mapping[str, AtlasRun], sign: Sign
+    request: RunRequest, settings: AtlasSettings, datasets: Datasets, kept_runs: Mapping[str, AtlasRun], sign: Sign
 ) -> AtlasRun:
     kept = kept_runs.get(describe_pair(request))
     if kept and request.spec in (kept.request.spec, _accept_inconclusive(kept.request.spec)):
@@ -117,7 +117,10 @@ def _create_run(
         signed_request = sign(msgspec.structs.replace(request, nonce=secrets.token_hex(16)))
     run_id = compute_run_id(signed_request.body)
     columns = {side: settings.get_label_column(request.get_site(side), side) for side in SIDES}
-    releases = (ReleaseRequest(run_id, None, side, "labels", (column,)) for side, column in columns.items() if column)
+    digests = {side: datasets[describe_dataset(request, side)].annotation_digest or "" for side in SIDES}
+    releases = (
+        ReleaseRequest(run_id, None, side, "labels", (name,), digests[side]) for side, name in columns.items() if name
+    )
     return AtlasRun(signed_request, tuple(map(sign, releases)))
 
 
@@ -137,6 +140,7 @@ def create_version(
     name: str,
     version: int,
     settings: AtlasSettings,
+    datasets: Datasets,
     requests: Sequence[RunRequest],
     sign: Sign,
     kept_runs: Iterable[AtlasRun] = (),
@@ -144,15 +148,22 @@ def create_version(
 ) -> AtlasRecord:
     """Return the record of a version. Each of `kept_runs` replaces a request with the same datasets and spec."""
     kept = {describe_pair(run.request): run for run in kept_runs}
-    runs = sorted((_create_run(request, settings, kept, sign) for request in requests), key=lambda run: run.run_id)
+    runs = sorted(
+        (_create_run(request, settings, datasets, kept, sign) for request in requests), key=lambda run: run.run_id
+    )
     if settings.has_embedding:
         _check_connected(requests)
     elif not any(run.signed_releases for run in runs):
         raise InputError("no site of the atlas would send labels; name a label column for at least one sender")
-    datasets = tuple(sorted({describe_dataset(request, side) for request in requests for side in SIDES}))
+    names = tuple(sorted({describe_dataset(request, side) for request in requests for side in SIDES}))
     digests = {site: compute_run_digest(site_runs) for site, site_runs in sorted(group_site_runs(runs).items())}
-    header = AtlasHeader(requests[0].researcher, name, version, time.time(), settings, datasets, digests, reference_key)
+    header = AtlasHeader(requests[0].researcher, name, version, time.time(), settings, names, digests, reference_key)
     return AtlasRecord(sign(header), tuple(runs))
+
+
+def list_transfers(record: AtlasRecord) -> set[bytes]:
+    """Return the label transfers without their signatures, which differ after the renewal of a certificate."""
+    return {signed.body for run in record.runs for signed in run.signed_releases}
 
 
 def create_command(

@@ -84,7 +84,7 @@ class AtlasHeader(msgspec.Struct, frozen=True, tag="atlas"):
     run_digests: dict[Name, Digest]
     """For each site, `compute_run_digest` of its runs."""
     reference_key: AtlasKey | None = None
-    """The last version that succeeded with an embedding. The axes of this one are rotated onto its axes."""
+    """The last version that succeeded with an embedding. Only a site of release 0.5.0 reads it."""
 
 
 class AtlasAlignment(msgspec.Struct, frozen=True):
@@ -92,6 +92,8 @@ class AtlasAlignment(msgspec.Struct, frozen=True):
     """The digest of all datasets' alignments. Sites with the same one have the same axes."""
     datasets: dict[str, bytes]
     """By dataset name, the arrays of `atlas.alignment.schema`."""
+    has_inconclusive_run: bool = False
+    """Whether the axes were fitted to one. Release 0.5.0 did not record it."""
 
 
 MapTable = Literal["populations", "metacells", "profiles"]
@@ -122,6 +124,11 @@ class AtlasCommand(msgspec.Struct, frozen=True, tag="atlas-command"):
 class AtlasRun(SignedRun, frozen=True):
     signed_releases: tuple[Signed, ...]
     """The label transfers: at most one from each side, without a version."""
+
+    def get_annotation_digest(self, site: str) -> str:
+        """Return the annotations that the version pins for the dataset of `site`, or an empty string."""
+        requests, side = map(decode_release_request, self.signed_releases), self.request.get_side(site)
+        return next((request.annotation_digest for request in requests if request.sender == side), "")
 
     def find_incoming_release(self, site: str) -> Signed | None:
         side = self.request.get_side(site)

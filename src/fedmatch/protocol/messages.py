@@ -309,7 +309,7 @@ class ComputeAtlasSummary(Message, frozen=True):
     key: AtlasKey
     dataset: Name
     is_confirmation: bool = False
-    """Whether the server holds the summary already. A site of protocol version 5 sends it again."""
+    """Whether the server holds the summary already."""
 
 
 class SummaryConfirmed(Message, frozen=True):
@@ -322,6 +322,7 @@ class AtlasSummary(Message, frozen=True):
     arrays: bytes
     alignment_digest: Digest | None
     """The digest of the alignment which the site holds already."""
+    has_inconclusive_run: bool = False
 
 
 class ComputePopulations(Message, frozen=True):
@@ -451,6 +452,8 @@ class DatasetInfo(msgspec.Struct, frozen=True):
     """In a catalog, the policy's list of that name. It may have the wildcard, or columns that the dataset lacks."""
     floors: tuple[int, int] | None = None
     """In a catalog, the fewest cells and donors of a shared meta-cell. Release 0.4.0 sends none."""
+    annotation_digest: str | msgspec.UnsetType = msgspec.UNSET
+    """In a catalog, identifies the imported annotations, which `digest` does not cover. Release 0.5.0 sends none."""
 
 
 class Catalog(Message, frozen=True):

@@ -17,8 +17,13 @@ from fedmatch.protocol.spec import SIDES, RoundReport, Side, Spec
 from fedmatch.protocol.versions import compute_digest, compute_spec_digest
 
 MAX_ROUND_COUNT = 64
-MAX_NOTICE_COUNT = 1024
-MAX_DELIVERY_COUNT = 4096
+MAX_WITHDRAWAL_NOTICE_COUNT = 500
+"""The most withdrawals that a site names in one record. Its servers hold every withdrawal besides."""
+MAX_DELIVERY_COUNT = 1024
+"""The most different requests of one kind that a site accepts for a run.
+
+No merge drops an entry, so only these two bound a record. They keep it within what release 0.5.0 decodes.
+"""
 _MAX_CONCLUSIVE_P_VALUE = 0.05
 _REPLAY_DELAY_SECONDS = 10.0
 """A replay yields to the runs that are submitted this much later, but not to all, so that it cannot starve."""
@@ -164,9 +169,9 @@ class RunRecord(SignedRun, frozen=True):
     outcome: Outcome | None = None
     outcome_stage: OutcomeStage = OutcomeStage.NONE
     tombstone: Signed | None = None
-    signed_notices: Annotated[tuple[Signed, ...], msgspec.Meta(max_length=MAX_NOTICE_COUNT)] = ()
+    signed_notices: tuple[Signed, ...] = ()
     """Each body is a `SiteNotice`. A run with a notice computes no further round and is never replayed."""
-    deliveries: Annotated[tuple[Delivery, ...], msgspec.Meta(max_length=MAX_DELIVERY_COUNT)] = ()
+    deliveries: tuple[Delivery, ...] = ()
     preferred_server: Name | None = None
     """The least loaded of the run's servers when the run was submitted."""
     removed_at: float = 0.0
@@ -346,7 +351,7 @@ def _merge_notices(stored: tuple[Signed, ...], received: tuple[Signed, ...]) -> 
     for signed in received:
         if notices[signed.body] != signed and signed.is_consistent and not notices[signed.body].is_consistent:
             notices[signed.body] = signed
-    return tuple(notices[body] for body in sorted(notices)[:MAX_NOTICE_COUNT])
+    return tuple(notices[body] for body in sorted(notices))
 
 
 def _merge_deliveries(stored: tuple[Delivery, ...], received: tuple[Delivery, ...]) -> tuple[Delivery, ...]:
@@ -354,7 +359,7 @@ def _merge_deliveries(stored: tuple[Delivery, ...], received: tuple[Delivery, ..
     if not (stored or received):
         return ()
     deliveries = {(item.receiver, item.kind, item.digest): item for item in sorted((*stored, *received))}
-    return tuple(deliveries.values())[:MAX_DELIVERY_COUNT]
+    return tuple(deliveries.values())
 
 
 def _describe_cancellation(record: RunRecord) -> tuple[TerminalState, str]:

@@ -32,6 +32,8 @@ class ReleaseRequest(msgspec.Struct, frozen=True, tag="release", omit_defaults=T
     sender: Side
     kind: ReleaseKind
     names: tuple[str, ...]
+    annotation_digest: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    """Set by an atlas, so that all partners get the same labels: the sender refuses if its annotations have changed."""
 
     def bind_version(self, record: RunRecord) -> "ReleaseRequest":
         """Return the request with a version. Each site takes it from its own `record`, and the encryption covers it."""

@@ -22,7 +22,7 @@ KINDS: dict[ReleaseKind, Kind] = {
     "gene_profiles": gene_profiles,
     "marker_profiles": marker_profiles,
 }
-_COMMON_FIELDS = "type", "run_id", "version", "kind"
+_COMMON_FIELDS = "type", "run_id", "version", "kind", "annotation_digest"
 
 
 def validate_request(request: ReleaseRequest) -> None:

@@ -43,9 +43,16 @@ class RecordVerifier:
 
     def verify_researcher(self, record: RunRecord) -> None:
         """Raise `SignatureError` if the request's certificate is revoked, or had expired at `record.submitted_at`."""
+        self.check_valid_at(record.signed_request, record.submitted_at)
+
+    def check_valid_at(self, signed: Signed, timestamp: float) -> None:
+        """Raise `SignatureError` if the certificate of `signed` is revoked, or had expired at the Unix `timestamp`."""
         self._credentials.refresh_files()
-        if rejection := self._credentials.find_rejection(self._get_signer(record.signed_request), record.submitted_at):
+        if rejection := self._credentials.find_rejection(self._get_signer(signed), timestamp):
             raise SignatureError(rejection)
+
+    def get_expiry_time(self, signed: Signed) -> float:
+        return self._get_signer(signed).expiry_timestamp
 
     def check_not_revoked(self, signed: Signed) -> None:
         if self.is_revoked((signer := self._get_signer(signed)).serial_number):

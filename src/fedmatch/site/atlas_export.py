@@ -9,7 +9,7 @@ from typing import Any
 import anndata
 import msgspec
 
-from fedmatch.arrays import Array
+from fedmatch.arrays import Array, decode_arrays
 from fedmatch.atlas.agreement import PartnerLabels, compare_partners
 from fedmatch.atlas.label_map import map_labels
 from fedmatch.atlas.vote_file import VoteFile
@@ -110,7 +110,7 @@ class AtlasFields:
             raise InputError(f"atlas {header.name} has no embedding, and no partner of dataset {dataset} sends labels")
         for run in runs:
             _check_run_is_complete(layout, atlas, site, run)
-        alignment = read_alignment(layout, atlas, dataset) if header.settings.has_embedding else None
+        alignment = read_alignment(layout, atlas) if header.settings.has_embedding else None
         gate.check_atlas_runs([run.run_id for run in runs])
         self.imputers: list[Imputer] = []
         self._votes = votes
@@ -126,20 +126,21 @@ class AtlasFields:
             if len(self.cells.rows.blocks) > 1:
                 report_progress("Scoring labels", count / len(runs))
         self.columns = self._votes.compute_columns(self.cells)
-        self.description = self._describe_atlas(atlas)
+        self.description = self._describe_atlas(atlas, alignment is not None and alignment.has_inconclusive_run)
         self.embed_cells: Callable[[Cells], Array] | None = None
         if alignment is not None:
             with explain_dataset_loss(layout, self.digest):
                 embed_indices = read_embedding(layout, atlas, dataset).create_cell_embedder()
             self.embed_cells = lambda cells: embed_indices(cells.indices)
-            self.description["axis_shift"] = float(alignment["axis_shift"][0])
+            self.description["axis_shift"] = float(decode_arrays(alignment.datasets[dataset])["axis_shift"][0])
         self.warning: str | None = self.description.get("warning")
 
     def _add_run(self, directory: Path, atlas: AtlasRecord, site: str, run: AtlasRun) -> None:
         settings, request = atlas.header.settings, run.request
         partner, partner_side = request.get_partner(site), PARTNER_SIDES[request.get_side(site)]
         partner_dataset = describe_dataset(request, partner_side)
-        with open_checked_fields(directory, run.run_id, accept_lost_releases=True) as fields:
+        transfers = list(map(decode_release_request, run.signed_releases))
+        with open_checked_fields(directory, run.run_id, accept_lost_releases=True, requests=transfers) as fields:
             if not self._versions:
                 self.cells: ResultCells = fields.cells
                 self.digest = request.spec.get_dataset(request.get_side(site))
@@ -159,7 +160,7 @@ class AtlasFields:
             names, self._omitted_labels[partner_dataset] = map_labels(settings.label_map, partner, labels.names)
             self._samples[partner_dataset] = self._votes.add_partner(names, labels, fields.cells)
 
-    def _describe_atlas(self, atlas: AtlasRecord) -> dict[str, Any]:
+    def _describe_atlas(self, atlas: AtlasRecord, has_inconclusive_run: bool) -> dict[str, Any]:
         """The description has no run id and no time, so that equal inputs give equal files.
 
         Tables are JSON, as `spec` is.
@@ -183,6 +184,8 @@ class AtlasFields:
         }
         if "supersede" in get_decisions(atlas).actions:
             messages["notice"].append(f"researcher {header.researcher} has replaced this version of the atlas")
+        if has_inconclusive_run and not messages["warning"]:
+            messages["warning"].append("the axes were also fitted to a run of other datasets that is inconclusive")
         if self._has_withdrawal:
             messages["notice"].append("a donor has been withdrawn from a dataset that this version of the atlas uses")
         messages["label_warning"] = [

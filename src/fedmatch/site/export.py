@@ -1,13 +1,16 @@
 """Exports the result of a run from a site's directory."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import anndata
+from msgspec.structs import replace
 
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.protocol.spec import PARTNER_SIDES
+from fedmatch.releases.interfaces import ReceivedRelease
 from fedmatch.releases.selection import NO_SELECTION, FeatureSelection
 from fedmatch.results.export import check_output_path, write_result
 from fedmatch.results.fields import SITE_WARNING_KEYS, ResultFields
@@ -61,13 +64,18 @@ def open_checked_fields(
     label_column: str | None = None,
     accept_lost_releases: bool = False,
     selection: FeatureSelection = NO_SELECTION,
+    requests: Collection[ReleaseRequest] | None = None,
 ) -> Iterator[ResultFields]:
-    """Call it only for a run that has just passed the `ExportGate`."""
+    """Call it only for a run that has just passed the `ExportGate`. With `requests`, it omits all other releases."""
     layout = load_readable_layout(directory)
     result = load_stored_result(directory, run_id)
     record, side = result.record, result.dataset.side
     stored_releases = find_releases(layout, run_id, record.commits[-1].version)
-    releases = [release for header, release in stored_releases.items() if not is_superseded(record, header)]
+    chosen = None if requests is None else {request.bind_version(record) for request in requests}
+    releases: dict[ReleaseRequest, ReceivedRelease] = {}
+    for header, release in stored_releases.items():  # Of a column's labels from several imports, the newest count.
+        if not is_superseded(record, header) and (chosen is None or header.request in chosen):
+            releases.setdefault(replace(header.request, annotation_digest=""), release)
     loss = describe_lost_releases(record, side, stored_releases)
     if loss and not accept_lost_releases:
         layout.check_disks_are_readable()
@@ -78,7 +86,7 @@ def open_checked_fields(
         )
     with explain_dataset_loss(layout, result.dataset.digest):  # Its arrays are read on demand.
         is_positional = has_positional_names(layout, result.dataset.digest)
-        fields = ResultFields(result, releases, label_column, is_positional, selection)
+        fields = ResultFields(result, list(releases.values()), label_column, is_positional, selection)
         if loss:
             fields.description["lost_releases"] = loss
         yield fields

@@ -20,8 +20,10 @@ from fedmatch.client import Client
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import UnavailableError
 from fedmatch.numerics.embedding import DIMENSION_COUNT
+from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.records import Signed
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.server.atlases import api
 from fedmatch.shard import service as shard
@@ -54,11 +56,11 @@ class _LabelHandler(releases.ReleaseHandler):
 
     async def _create_key(self, signed_release):
         await asyncio.to_thread(self._verify_request, signed_release, is_sender=False)
-        return messages.ReleaseKey(signed_release)
+        return messages.ReleaseKey(Signed(b"key", *sign_message(self._layout.directory, b"key")))
 
     async def _send_release(self, signed_release, signed_key, server):
         await asyncio.to_thread(self._verify_request, signed_release, is_sender=True)
-        await _check_origin(self._host, PlainRelease(signed_release, signed_release, None))
+        await _check_origin(self._host, PlainRelease(signed_release, signed_key, None))
         return messages.Release(signed_release, b"", signed_release)
 
     async def _receive_release(self, signed_release, ciphertext, signature):
@@ -161,8 +163,7 @@ def _export_site(consortium, site_name, name):
     atlas = atlas_export._find_part(layout, gate, name, None)
     for run in atlas.runs:
         atlas_export._check_run_is_complete(layout, atlas, site_name, run)
-    atlas_export.read_alignment(layout, atlas, "cells")
-    digest = create_alignment_store(layout).read_file(atlas.key).digest
+    digest = atlas_export.read_alignment(layout, atlas).digest
     return atlas.header.version, digest, str(atlas.header.reference_key is not None)
 
 

@@ -1,17 +1,21 @@
 """What sites and servers send or export for an atlas after a command or a withdrawal that they have missed."""
 
 import asyncio
+import time
 from contextlib import nullcontext
+from datetime import timedelta
 from functools import partial
 
 import pytest
 
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.pki.authority import issue_node
 from fedmatch.protocol import messages
 from fedmatch.protocol.atlas import get_researcher_key
 from fedmatch.protocol.placement import Placement, get_site_key
 from fedmatch.protocol.restrictions import WithdrawalKey
+from fedmatch.server.atlases.table import AtlasTable
 from fedmatch.site.governance.export_gate import ExportGate
 from fedmatch.site.storage.atlases import create_alignment_store
 from fedmatch.site.storage.layout import load_layout
@@ -73,6 +77,44 @@ def test_outdated_site_and_server_start_no_run_of_a_cancelled_atlas():
         await scenario.restart_nodes(SITES[2])
         assert list(get_layout(scenario, SITES[2]).mirror_directory.glob("atlases/*"))
         assert scenario.consortium.read_record(SITES[2], status.runs[1].run_id) is None
+
+    simulate_without_shards(execute_schedule, 3)
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_atlas_proceeds_after_the_expiry_of_its_certificate_unless_that_is_revoked(monkeypatch, is_revoked):
+    async def execute_schedule(scenario):
+        directory = scenario.consortium.directory
+        issue_node(directory / "authority", directory, "researcher", "researcher", timedelta(hours=1))
+        scenario.kill_nodes(SITE, SITES[2])
+        await scenario.call_client("submit_atlas", "immune", "label")
+        issue_node(directory / "authority", directory, "researcher", "researcher")
+        if is_revoked:
+            scenario.consortium.revoke_node("researcher", SERVERS)
+        with monkeypatch.context() as patch:
+            patch.setattr(time, "time", lambda read_clock=time.time: read_clock() + 24 * 3600)
+            await scenario.restart_nodes(*SITES, "shard-1")
+            await asyncio.sleep(4 * STEP_SECONDS)
+            assert len(create_alignment_store(get_layout(scenario)).list_names()) == (not is_revoked)
+            if not is_revoked:
+                assert (await scenario.call_client("get_atlas_status", "immune")).state == "succeeded"
+
+    simulate_without_shards(execute_schedule, 3)
+
+
+def test_request_during_a_reload_of_the_index_finds_its_atlas(monkeypatch):
+    index_record, counts = AtlasTable._index_record, []
+
+    async def count_entries(table, *arguments):
+        counts.append(len(table.entries))
+        return await index_record(table, *arguments)
+
+    async def execute_schedule(scenario):
+        await scenario.call_client("submit_atlas", "immune", "label")
+        await asyncio.sleep(STEP_SECONDS)
+        monkeypatch.setattr(AtlasTable, "_index_record", count_entries)
+        await scenario.change_servers([], ["server-3"])
+        assert counts and all(counts)
 
     simulate_without_shards(execute_schedule, 3)
 

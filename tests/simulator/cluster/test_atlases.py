@@ -52,7 +52,7 @@ def test_atlas_whose_runs_exceed_the_capacity_is_refused_until_others_end(monkey
 
 def test_site_does_not_poll_a_queued_run_and_follows_its_end_at_once(monkeypatch):
     steps, take_step = [], AtlasRunner._take_step
-    monkeypatch.setattr(AtlasRunner, "_take_step", lambda runner, run: steps.append(run) or take_step(runner, run))
+    monkeypatch.setattr(AtlasRunner, "_take_step", lambda *arguments: steps.append(arguments) or take_step(*arguments))
 
     async def execute_schedule(scenario):
         await scenario.call_client("submit_atlas", "immune", "label")

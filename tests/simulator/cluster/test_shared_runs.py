@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedmatch.client import Client
+from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import UnavailableError
 from fedmatch.pki.authority import issue_node
 from fedmatch.pki.identity import Identity
@@ -17,8 +18,10 @@ from fedmatch.protocol.messages import Catalog
 from fedmatch.protocol.spec import SIDES
 from fedmatch.replication.client import IncompleteListError
 from fedmatch.site.daemon.service import _Site
+from fedmatch.site.daemon.site_state import SiteState
 from fedmatch.site.governance.egress import Egress
 from tests.simulator.cluster.consortium import SITES
+from tests.simulator.cluster.loop import wait_for_result
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 from tests.simulator.cluster.test_catch_up import SERVERS, edit_config
 from tests.simulator.method import create_spec
@@ -103,6 +106,38 @@ def test_catalog_does_not_count_while_its_site_cannot_publish_an_edit(is_edited)
         await asyncio.sleep(STEP_SECONDS)
         assert await list_as_colleague(scenario) == ([] if is_edited else [run_id])
         assert (await scenario.call_client("get_record", run_id)).has_result
+
+    simulate_scenario(execute_schedule)
+
+
+@pytest.mark.parametrize("blocked_call", ["flush", "replay files"])
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_catalog_does_not_count_while_a_blocked_disk_delays_an_edit(is_edited, blocked_call):
+    async def execute_schedule(scenario):
+        async def commit_later(*arguments, commit_entries=SiteState._commit_entries, **options):
+            await is_released.wait()
+            await commit_entries(*arguments, **options)
+
+        run_id, is_released = await scenario.submit_runs(), asyncio.Event()
+        blockers = {
+            "flush": patch.object(SiteState, "_commit_entries", commit_later),
+            "replay files": patch.object(
+                _Site, "_exchange_replay_files", lambda _: wait_for_result(is_released.wait())
+            ),
+        }
+        with blockers[blocked_call]:
+            await asyncio.sleep(2)
+            if is_edited:
+                _Site._restrict_catalog.return_value = replace(_Site._restrict_catalog(), researchers=("researcher",))
+                for site in SITES:
+                    with (get_node_directory(scenario.consortium.directory, site) / "policy.toml").open("a") as file:
+                        file.write("# edited\n")
+            await asyncio.sleep(4)
+            with pytest.raises(UnavailableError) if is_edited else nullcontext():
+                assert await list_as_colleague(scenario) == [run_id]
+            is_released.set()
+        await asyncio.sleep(STEP_SECONDS)
+        assert await list_as_colleague(scenario) == ([] if is_edited else [run_id])
 
     simulate_scenario(execute_schedule)
 

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from fedmatch.pki.signatures import sign_message
-from fedmatch.protocol.records import Signed, SiteNotice, merge_records
+from fedmatch.protocol.records import MAX_WITHDRAWAL_NOTICE_COUNT, Signed, SiteNotice, merge_records
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.storage.layout import load_layout
@@ -44,3 +44,15 @@ def test_stored_notice_with_an_invalid_signature_is_replaced(archive, layout):
     record = add_removal_notice(layout, invalid_record)
     assert len(record.notices) == 1
     RecordVerifier(layout.directory).verify_record(merge_records(record, invalid_record))
+
+
+def test_many_withdrawals_displace_no_notice(archive, layout):
+    records = [read_site_record(layout, archive.run_ids["succeeded"])]
+    worker = ErasureWorker(layout, SimpleNamespace(site="rna", store_records=records.extend), None, lambda: None)
+    worker._tokens = {"digest": {f"{number:064x}" for number in range(2000, 3100)}}
+    worker._add_notices(records[0], "digest")
+    worker._tokens["digest"].add("0" * 64)
+    worker._removed_run_ids = {records[0].run_id}
+    worker._add_notices(records[1], "digest")
+    assert set(records[2].notices) - set(records[1].notices) == {SiteNotice(records[0].run_id, "rna", "removed")}
+    assert len(records[2].notices) == len(records[1].notices) + 1 == MAX_WITHDRAWAL_NOTICE_COUNT + 1

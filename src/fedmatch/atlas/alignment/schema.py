@@ -23,7 +23,7 @@ def is_valid_summary(summary: Arrays, run_count: int, population_count: int) -> 
     """`shares` is the part of the shared meta-cells in each population, and `scores` their mean in each run.
 
     `pivot_populations` has the population of the site's end of each sampled pivot pair, padded with `NO_POPULATION`.
-    `reference` has the populations' positions in an earlier version, or zeros if there are none.
+    `reference` has the populations' positions in the earlier version `reference_version`, or zeros if there are none.
     `axis_rotation` and `axis_shift` are those of the site's alignment of this version, or zeros if it has none.
     """
     return describe_arrays(summary) == {
@@ -31,6 +31,7 @@ def is_valid_summary(summary: Arrays, run_count: int, population_count: int) -> 
         "scores": f"float32{[run_count, population_count, DIMENSION_COUNT]}",
         "pivot_populations": f"uint8{[run_count, PIVOT_COUNT]}",
         "reference": f"float32{[population_count, DIMENSION_COUNT]}",
+        "reference_version": "int32[1]",
         **_AXIS_TYPES,
     }
 

@@ -132,7 +132,8 @@ def _fit_reference(directions: Array, weights: Array, summaries: Sequence[Arrays
     """
     if stored := next((summary for summary in summaries if summary["axis_rotation"].any()), None):
         return stored["axis_rotation"], stored["axis_shift"][0]
-    reference = np.vstack([summary["reference"] for summary in summaries])
+    version = max(summary["reference_version"][0] for summary in summaries)  # Two versions have different axes.
+    reference = np.vstack([item["reference"] * (item["reference_version"][0] == version) for item in summaries])
     if not (weights := weights * reference.any(axis=1)).any():
         return np.eye(DIMENSION_COUNT, dtype=np.float32), np.nan
     rotation = _fit_rotation(directions, reference, weights).astype(np.float32)

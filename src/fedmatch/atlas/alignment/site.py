@@ -48,7 +48,11 @@ def average_populations(dataset: Populations, values: Array) -> Array:
 
 
 def summarize_dataset(
-    dataset: Populations, runs: Sequence[RunAxes], reference: Array | None, alignment: Arrays | None = None
+    dataset: Populations,
+    runs: Sequence[RunAxes],
+    reference: Array | None,
+    reference_version: int = 0,
+    alignment: Arrays | None = None,
 ) -> Arrays:
     """Return the summary that `schema.is_valid_summary` describes."""
     populations, means = get_shared_populations(dataset), average_populations(dataset, dataset.metacell_components)
@@ -60,6 +64,7 @@ def summarize_dataset(
         "scores": np.stack([transform_rows(means - run.mean, run.loadings) for run in runs]),
         "pivot_populations": pivot_populations,
         "reference": np.zeros((len(means), DIMENSION_COUNT), np.float32) if reference is None else reference,
+        "reference_version": np.array([reference_version], np.int32),
         **{name: alignment[name] if alignment else np.zeros(shape, np.float32) for name, shape in AXIS_SHAPES.items()},
     }
 

@@ -11,6 +11,7 @@ import time
 from dataclasses import dataclass, field
 
 import msgspec
+from msgspec.structs import replace
 
 from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.protocol import messages
@@ -67,7 +68,7 @@ class AlignmentCoordinator:
             return state.delay
         prefix, datasets = f"{site}/", state.result.datasets
         own = {name.removeprefix(prefix): data for name, data in datasets.items() if name.startswith(prefix)}
-        return messages.AlignmentReply(AtlasAlignment(state.result.digest, own))
+        return messages.AlignmentReply(replace(state.result, datasets=own))
 
     async def _attempt_alignment(self, key: str, state: _State) -> None:
         """The pause at the end of an attempt limits the rate of requests, however many sites are waiting."""
@@ -104,6 +105,7 @@ class AlignmentCoordinator:
         (site, _, dataset), held = name.partition("/"), state.summaries.pop(name, None)
         request = messages.ComputeAtlasSummary(key, dataset, is_confirmation=held is not None)
         try:
+            self._scheduler.sites.check_version(site)  # The summaries of two releases differ.
             reply = await self._exchanger.call_site(site, request, _SITE_SECONDS)
         except FedmatchError as error:
             return messages.AlignmentReply(reason=str(error), is_server_unsuitable=True)
@@ -111,7 +113,7 @@ class AlignmentCoordinator:
             case messages.AtlasSummary():
                 state.summaries[name] = reply
             case messages.SummaryConfirmed() if held is not None:
-                state.summaries[name] = messages.AtlasSummary(held.arrays, reply.alignment_digest)
+                state.summaries[name] = replace(held, alignment_digest=reply.alignment_digest)
             case messages.Rejected(kind, reason) if kind != "busy":
                 return messages.AlignmentReply(reason=f"site {site}: {reason}")
         return None
@@ -141,4 +143,5 @@ class AlignmentCoordinator:
             raise UnavailableError(f"shard {shard.name} has not returned the alignment")
         digest = compute_digest(msgspec.msgpack.encode(reply.alignments, order="deterministic"))
         if self._check_digests(state, digest):
-            state.result = AtlasAlignment(digest, reply.alignments)
+            has_inconclusive_run = any(summary.has_inconclusive_run for summary in state.summaries.values())
+            state.result = AtlasAlignment(digest, reply.alignments, has_inconclusive_run)

@@ -96,12 +96,14 @@ class AtlasSender:
     def _authorize_summary(self, key: str, name: str) -> tuple[SummaryJob, PlainSummary] | None:
         """Return the job and the release without its content, or None while a run of the dataset lacks its result."""
         atlas, dataset, digest = self._find_dataset(key, name)
+        has_inconclusive_run = False
         for run in atlas.group_dataset_runs(self._host.site)[name]:
             record = self._host.ledger.read_record(run.run_id)
             if record is None or not (record.has_result or record.tombstone):
                 return None
+            has_inconclusive_run |= record.is_inconclusive
         alignment = create_alignment_store(self._layout).read_file(key)
-        release = PlainSummary(dataset, EMPTY_CONTENT, alignment.digest if alignment else None)
+        release = PlainSummary(dataset, EMPTY_CONTENT, alignment.digest if alignment else None, has_inconclusive_run)
         self._origins.check_release(release)
         authorize_summary(self._host.registry, dataset)
         return SummaryJob(name, digest, key), release

@@ -87,7 +87,7 @@ class AtlasRunner:
                 tasks.create_task(self._cache_labels(atlas))
             for run in atlas.runs:
                 if not atlas.actions:
-                    tasks.create_task(self._complete_run(run, delays))
+                    tasks.create_task(self._complete_run(atlas, run, delays))
                 elif commands[run.run_id]:
                     tasks.create_task(self._apply_commands(run.run_id, commands[run.run_id]))
         self._delays.pop(atlas.key, None)
@@ -160,11 +160,11 @@ class AtlasRunner:
             if isinstance(reply, reply_type):
                 yield reply
 
-    async def _complete_run(self, run: AtlasRun, delays: dict[str, str]) -> None:
+    async def _complete_run(self, atlas: AtlasRecord, run: AtlasRun, delays: dict[str, str]) -> None:
         start_time, failure_count = time.monotonic(), 0
         while True:
             change = self._watch_record(run.run_id)
-            if (reply := await self._take_step(run)) is None:
+            if (reply := await self._take_step(atlas, run)) is None:
                 break
             if reply.reason or not failure_count:
                 _note_delay(delays, run.run_id, reply.reason)
@@ -178,13 +178,13 @@ class AtlasRunner:
                 await _wait_for_next_poll(start_time)
         delays.pop(run.run_id, None)
 
-    async def _take_step(self, run: AtlasRun) -> messages.ReleaseRelayed | None:
+    async def _take_step(self, atlas: AtlasRecord, run: AtlasRun) -> messages.ReleaseRelayed | None:
         """Return the state of the labels that the site awaits from `run`, or None if it awaits none."""
         try:
             if await asyncio.to_thread(self._host.ledger.read_record, run.run_id) is None:
                 await self._host.outbox.origins.parts.confirm_run(run.run_id)
             async with self._disk_lock:
-                record = await asyncio.to_thread(self._start_run, run)
+                record = await asyncio.to_thread(self._start_run, atlas, run)
                 signed_release = run.find_incoming_release(self._host.site)
                 if signed_release is None or record.tombstone or record.signed_notices:
                     return None
@@ -200,11 +200,15 @@ class AtlasRunner:
             return messages.ReleaseRelayed("unavailable", f"site {self._host.site}: {cause}")
         return await self._request_labels(run.run_id, signed_release)
 
-    def _start_run(self, run: AtlasRun) -> RunRecord:
+    def _start_run(self, atlas: AtlasRecord, run: AtlasRun) -> RunRecord:
         """Return the run's record. A new one is announced to the run's servers, which then drive it."""
         host = self._host
         if (record := host.ledger.read_record(run.run_id)) is None:
-            host.verifier.verify_record(record := RunRecord(run.signed_request, submitted_at=time.time()), host.site)
+            submitted_at = time.time()
+            if atlas.header.submitted_at <= host.verifier.get_expiry_time(atlas.signed_header):
+                # The run was submitted with the atlas, so a later expiry of its certificate does not refuse it.
+                submitted_at = min(submitted_at, host.verifier.get_expiry_time(run.signed_request))
+            host.verifier.verify_record(record := RunRecord(run.signed_request, submitted_at), host.site)
             (record,) = host.store_records([record])
         return record
 

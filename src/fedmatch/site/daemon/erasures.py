@@ -11,7 +11,14 @@ import msgspec
 from fedmatch.errors import FedmatchError
 from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol.messages import Cursor
-from fedmatch.protocol.records import EXPIRY_TOKEN, OutcomeStage, RunRecord, Signed, SiteNotice
+from fedmatch.protocol.records import (
+    EXPIRY_TOKEN,
+    MAX_WITHDRAWAL_NOTICE_COUNT,
+    OutcomeStage,
+    RunRecord,
+    Signed,
+    SiteNotice,
+)
 from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
@@ -183,7 +190,9 @@ class ErasureWorker:
         is_expired = run_id in self._retention.expired_run_ids or not record.needs_removal_key(site)
         removal = SiteNotice(run_id, site, "removed", EXPIRY_TOKEN if is_expired else "")
         notices = [removal] if run_id in self._removed_run_ids else []
-        notices += [SiteNotice(run_id, site, "withdrawn", token) for token in sorted(self._tokens.get(digest, ()))]
+        named = {notice.token for notice in record.notices if (notice.site, notice.kind) == (site, "withdrawn")}
+        tokens = sorted(self._tokens.get(digest, ()), key=lambda token: (token not in named, token))
+        notices += [SiteNotice(run_id, site, "withdrawn", token) for token in tokens[:MAX_WITHDRAWAL_NOTICE_COUNT]]
         updated = record
         for body in map(msgspec.msgpack.encode, notices):
             if not any(signed.body == body and signed.is_consistent for signed in record.signed_notices):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from fedmatch.errors import UnavailableError
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import messages
+from fedmatch.protocol.atlas import AtlasRecord
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRecord, Signed
 from fedmatch.protocol.releases import decode_release_request
@@ -53,10 +54,11 @@ def get_parties_key(record: RunRecord) -> Hashable:
 class _Sources(NamedTuple):
     run_ids: list[str]
     statements: list[Signed]
-    """The request and the recipient's key."""
+    """The request and the recipient's key, unless the atlas has signed them in advance."""
     has_scores: bool
     """Whether the release holds or derives from the latent scores of the runs."""
-    atlas_key: str | None
+    annotation_digest: str
+    part: AtlasRecord | None
 
 
 @dataclass(frozen=True)
@@ -78,10 +80,9 @@ class OriginChecks:
             if not origin.has_result:
                 await self.parts.confirm_run(origin.run_id)
         elif isinstance(origin, _Release):
-            confirmed_key = None  # A read can bring a later version with the same transfer, and with other sites.
-            while (key := (await self.state.call_in_thread(self._list_sources, origin)).atlas_key) != confirmed_key:
-                assert key is not None
-                await self.parts.confirm_version(confirmed_key := key)
+            key = None  # A read can bring a later version with the same transfer, and with other sites.
+            while (part := (await self.state.call_in_thread(self._list_sources, origin)).part) and part.key != key:
+                await self.parts.confirm_version(key := part.key)
 
     async def check_origin(self, origin: Origin) -> None:
         if isinstance(origin, messages.Catalog):  # It has its own rule for the catch-up, which `read_catalog` applies.
@@ -111,29 +112,37 @@ class OriginChecks:
 
     def _list_sources(self, release: _Release) -> _Sources:
         if isinstance(release, PlainRelease):
-            request = decode_release_request(signed_release := release.signed_release)
-            has_scores = "accept_inconclusive" in KINDS[request.kind].POLICY_KEYS
-            # Only an atlas signs a request before the run has its final version.
-            key = None if request.version else self.parts.find_transfer_part(signed_release).key
-            return _Sources([request.run_id], [signed_release, release.signed_key], has_scores, key)
+            request, statements = decode_release_request(release.signed_release), [release.signed_key]
+            has_scores, part = "accept_inconclusive" in KINDS[request.kind].POLICY_KEYS, None
+            if request.version:
+                statements.append(release.signed_release)
+            else:  # Only an atlas signs a request before the run has its final version.
+                part = self.parts.find_transfer_part(release.signed_release)
+            return _Sources([request.run_id], statements, has_scores, request.annotation_digest, part)
         part = self.parts.read_active_part(release.dataset.key)
-        run_ids = [run.run_id for run in part.group_dataset_runs(self.site)[release.dataset.name]]
-        statement = part.signed_header if isinstance(release, PlainSummary) else release.signed_key
-        return _Sources(run_ids, [statement], True, part.key)
+        runs = part.group_dataset_runs(self.site)[release.dataset.name]
+        run_ids = [run.run_id for run in runs]
+        if isinstance(release, PlainSummary):
+            return _Sources(run_ids, [], True, "", part)
+        return _Sources(run_ids, [release.signed_key], True, runs[0].get_annotation_digest(self.site), part)
 
     def check_release(self, release: _Release) -> None:
         """It reads no content, so it can also precede the computation."""
         sources = self._list_sources(release)
         for statement in sources.statements:
             self.verifier.verify_signed(statement, require_current=True)
+        if sources.part and not isinstance(release, PlainPopulations):  # The header covers the transfers.
+            self.verifier.check_valid_at(sources.part.signed_header, sources.part.header.submitted_at)
         for run_id in sources.run_ids:
             if (record := self.state.records.read_record(run_id)) is None:
                 raise UnavailableError(f"run {run_id} is unknown at this site")
             if record.tombstone is not None or self.state.files.is_removed(run_id):
-                remedy = "; run `fedmatch atlas update`" if sources.atlas_key else ""
+                remedy = "; run `fedmatch atlas update`" if sources.part else ""
                 raise RejectionError("failed", f"run {run_id} has been removed{remedy}")
             needs_consent = sources.has_scores and record.is_inconclusive
             if needs_consent and not self.registry.accepts_inconclusive_run(record.request):
                 raise RejectionError(
                     "refused", f"run {run_id} is inconclusive, and the policy lacks accept_inconclusive = true"
                 )
+            if sources.annotation_digest and run_id == sources.run_ids[0]:  # The runs have one dataset.
+                self.registry.check_annotations(record.request, sources.annotation_digest)

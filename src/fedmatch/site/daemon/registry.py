@@ -14,6 +14,7 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Catalog, DatasetInfo
 from fedmatch.protocol.records import RunRecord, RunRequest
 from fedmatch.protocol.spec import MIN_LINK_COUNT, Side, Spec
+from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.daemon.cell_integrity import CellMonitor
 from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
 from fedmatch.site.daemon.integrity import IntegrityMonitor
@@ -33,6 +34,13 @@ _REMEDY = "the steward has to repeat `fedmatch site prepare`, as `fedmatch site 
 def _round_cell_count(cell_count: int) -> int:
     """Keep two digits, because the difference of two exact counts would be that of an added or withdrawn donor."""
     return cell_count - cell_count % int(10 ** max(len(str(cell_count)) - 2, 0))
+
+
+def _compute_annotation_digest(version: Registration) -> str:
+    """A file of the cell store is named after its content. Empty until the source of an old dataset is imported."""
+    return (
+        compute_digest(" ".join(sorted(version.manifest.list_file_names())).encode())[:16] if version.manifest else ""
+    )
 
 
 class DatasetRegistry:
@@ -137,6 +145,7 @@ class DatasetRegistry:
                     linkable_features=features,
                     marker_genes={marker: genes for marker, genes in info.marker_genes.items() if marker in features},
                     released_labels=rules.released_labels,
+                    annotation_digest=_compute_annotation_digest(item),
                     floors=(item.options.min_metacell_size, item.options.min_metacell_donors),
                 )
             )
@@ -167,11 +176,24 @@ class DatasetRegistry:
         policy = self.read_policy()
         policy.check_parties(request, self._site, self._find_registration(policy, request).info.name)
 
-    def check_not_superseded(self, request: RunRequest) -> None:
-        """Raise `RejectionError` for a new run that was planned with an outdated catalog."""
+    def _reload_changed_catalog(self) -> None:
         with self._reload_lock, suppress(FedmatchError):  # `_follow_catalog` logs it.
             if self._catalog_changes.poll_paths():
                 self._registrations = list_registrations(self._layout)
+
+    def check_annotations(self, request: RunRequest, annotation_digest: str) -> None:
+        """Raise `RejectionError` unless the run's dataset still has the annotations that an atlas has pinned."""
+        self._reload_changed_catalog()
+        if _compute_annotation_digest(registration := self.find_registration(request)) != annotation_digest:
+            raise RejectionError(
+                "failed",
+                f"the annotations of dataset {registration.info.name} have changed since this version of the atlas; "
+                "run `fedmatch atlas update`",
+            )
+
+    def check_not_superseded(self, request: RunRequest) -> None:
+        """Raise `RejectionError` for a new run that was planned with an outdated catalog."""
+        self._reload_changed_catalog()
         registration = self.find_registration(request)
         if all(item.key != registration.key for item in self._registrations):
             raise RejectionError("refused", _describe_superseded(registration.info))

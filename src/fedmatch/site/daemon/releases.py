@@ -17,8 +17,8 @@ from fedmatch.pki.identity import Identity
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.protocol.records import RunRecord, Signed
-from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest, decode_release_request
+from fedmatch.protocol.records import MAX_DELIVERY_COUNT, RunRecord, Signed
+from fedmatch.protocol.releases import MAX_GENE_COUNT, ReleaseContent, ReleaseRequest, decode_release_request
 from fedmatch.releases.kinds import KINDS, validate_content, validate_request
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.release_jobs import JobQueues, QueueKey
@@ -51,6 +51,18 @@ async def complete_release(
             raise
         return PlainRefusal(rejection, release)
     return release._replace(content=result) if isinstance(result, ReleaseContent) else messages.ReleasePending(0.0)
+
+
+def _check_delivery_count(record: RunRecord, request: ReleaseRequest) -> None:
+    digests = {
+        item.digest for item in record.deliveries if item.kind == request.kind and item.receiver != request.sender
+    }
+    if len(digests) >= MAX_DELIVERY_COUNT and request.digest not in digests:
+        raise RejectionError(
+            "failed",
+            f"run {record.run_id} has delivered {len(digests):,} different requests for {request.kind}, which is the "
+            f"limit; submit a new run, and name up to {MAX_GENE_COUNT} genes in each request",
+        )
 
 
 class ReleaseHandler:
@@ -95,8 +107,10 @@ class ReleaseHandler:
         return self._host.outbox.authorize_control_message(reply)
 
     def _verify_request(self, signed_release: Signed, *, is_sender: bool) -> tuple[ReleaseRequest, RunRecord]:
-        signer = self._host.verifier.verify_signed(signed_release, require_current=True)
+        signer = self._host.verifier.verify_signed(signed_release)
         validate_request(request := decode_release_request(signed_release))
+        # The sender's egress compares the certificate of an atlas's transfer with the time of its submission.
+        self._host.verifier.check_valid_at(signed_release, time.time() if request.version else 0.0)
         record = self._host.ledger.read_record(request.run_id)
         if record is None:
             raise UnavailableError(f"run {request.run_id} is unknown at this site")
@@ -112,6 +126,7 @@ class ReleaseHandler:
             raise RejectionError("failed", f"this site is not the release's {'sender' if is_sender else 'receiver'}")
         if not is_sender:
             self._host.registry.check_parties(record.request)
+            _check_delivery_count(record, request)
         return request, record
 
     def _get_partner(self, record: RunRecord) -> Identity:

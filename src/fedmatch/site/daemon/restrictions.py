@@ -38,7 +38,7 @@ from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.generations import store_reported_generations
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import write_run_tombstone, write_tombstone
-from fedmatch.storage.files import write_file
+from fedmatch.storage.files import sync_path, write_file
 
 _LOGGER = logging.getLogger(__name__)
 _MAX_BACKOFF_SECONDS = 600.0
@@ -102,7 +102,7 @@ class RestrictionTracker:
         self._run_removals: set[RunRemoval] = set()
         self._policy = read_policy_restriction(layout)
         """The last one that this node directory has numbered or adopted."""
-        self._stored_policy = self._policy
+        self._stored_policy, self._flushed_subject = self._policy, ""
         self._directory: DirectoryStart | None = None
         """The key with which this process has replaced another node directory."""
         self._next_registration_time, self._backoff_seconds = 0.0, 1.0
@@ -197,19 +197,30 @@ class RestrictionTracker:
                     self._on_dataset_removal()
         return is_complete
 
+    def _flush_policy(self, subject: str) -> bool:
+        """Return whether the policy with `subject` is durable. Otherwise a power loss could undo a numbered edit."""
+        if subject != self._flushed_subject:
+            with suppress(OSError):  # The next pass tries again.
+                path = self._layout.policy_path
+                for target in (path, path.resolve().parent, path.parent):
+                    with suppress(FileNotFoundError, PermissionError):  # Both count as a policy that forbids all.
+                        sync_path(target)
+                self._flushed_subject = subject
+        return subject == self._flushed_subject
+
     def _compare_policy(self, is_caught_up: bool, is_confirmed: bool) -> None:
         subject, own = compute_policy_subject(self._layout), self._policy
-        newest = select_newest_policies(own, self._reported)
+        newest, is_durable = select_newest_policies(own, self._reported), self._flush_policy(subject)
         number = max(item.number for item in newest)
         if (current := PolicyEdit(subject, number)) in newest:
             own = current
-        elif is_confirmed or (is_caught_up and own in newest):
+        elif is_durable and (is_confirmed or (is_caught_up and own in newest)):
             own = PolicyEdit(subject, number + 1)
         is_outdated = own.number <= number and own not in newest
         if is_outdated and not self.is_policy_outdated:
             _LOGGER.error("%s", OUTDATED_POLICY_MESSAGE)
         self.is_policy_outdated, self._policy = is_outdated, own
-        if own != self._stored_policy:
+        if own != self._stored_policy and is_durable:
             with suppress(OSError):  # The next pass tries again.
                 key_file = _PolicyKeyFile(1, key := encode_restriction(own), _compute_checksum(key))
                 write_file(self._layout.directory / POLICY_KEY_FILE, msgspec.toml.encode(key_file))

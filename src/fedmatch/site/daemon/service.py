@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -45,12 +46,14 @@ from fedmatch.site.migration.successors import replace_weak_floors
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.replays import write_replay_failures
+from fedmatch.storage.files import read_small_file
 from fedmatch.system import count_cores, get_default_thread_count
 from fedmatch.transport.events import wait_for_event
 
 _LOGGER = logging.getLogger(__name__)
 _STATUS_INTERVAL_SECONDS = 1.0
 _MIN_STATUS_INTERVAL_SECONDS = 0.05
+_MAX_FILE_PASS_SECONDS = 1.0
 _BLOCKED_DISK_SECONDS = 10.0
 """A disk operation that takes this long, or half the round deadline, frees the capacity that the site's runs hold."""
 _Result = TypeVar("_Result")
@@ -63,6 +66,10 @@ class _Site:
         self._written_replay_failures: dict[str, messages.Rejected] | None = None
         self._has_unpublished_change = True
         """False while all connected servers have been sent the catalog. An edit may precede the start."""
+        self._catalog_policy: bytes | None = None
+        """The content of the policy file before the catalog was last read."""
+        self._file_pass_time = math.inf
+        """When the pass of `_follow_files` that is in progress has started."""
         self._loop = asyncio.get_running_loop()
         thread_count = layout.config.thread_count or get_default_thread_count()
         site = read_identity(layout.directory).name
@@ -182,9 +189,23 @@ class _Site:
         status = self._get_status()
         while True:
             self._is_changed.clear()
+            if self._is_catalog_change_delayed():
+                for link in self._links.values():  # A server discards the catalog, and so needs it again.
+                    link.is_catalog_outdated, link.sent_catalog = True, None
             status = _reuse_if_equal(status, self._get_status())
             self._servers.report_status(status)
             await _wait_for_change(self._is_changed)
+
+    def _read_policy_bytes(self) -> bytes | None:
+        with suppress(OSError):
+            return read_small_file(self._layout.policy_path)
+        return None
+
+    def _is_catalog_change_delayed(self) -> bool:
+        """Return whether `_follow_files` waits for a disk, while the servers lack a change or an edit of the policy."""
+        if time.monotonic() < self._file_pass_time + _MAX_FILE_PASS_SECONDS:
+            return False
+        return self._has_unpublished_change or self._read_policy_bytes() != self._catalog_policy
 
     async def _follow_files(self) -> None:
         """Publish the catalog, and exchange replay requests and their failures with the site's commands."""
@@ -195,7 +216,9 @@ class _Site:
             # Taken first: a server's restrictions may forbid what the site's own files still publish.
             links = [link for link in self._links.values() if link.withdrawal_reply]
             may_publish = self._catch_up.may_publish_catalog()
-            current = await self._call_disk(self._read_catalog)
+            self._file_pass_time = min(self._file_pass_time, time.monotonic())
+            policy = await self._call_disk(self._read_policy_bytes)
+            current, self._catalog_policy = await self._call_disk(self._read_catalog), policy
             max_version = max(catalog.version, self._catch_up.state.max_catalog_version, 1)
             if replace(current, version=catalog.version) != catalog:
                 self._has_unpublished_change = True
@@ -214,6 +237,7 @@ class _Site:
                 await self._call_disk(self._exchange_replay_files)
             except OSError as error:
                 _LOGGER.error("cannot update the replays: %s", error)
+            self._file_pass_time = math.inf
             await _wait_for_change(self._are_files_changed)
 
     def _read_catalog(self) -> messages.Catalog:

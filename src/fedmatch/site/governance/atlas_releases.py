@@ -37,6 +37,7 @@ class PlainSummary(NamedTuple):
     dataset: AtlasDataset
     content: ReleaseContent
     alignment_digest: str | None
+    has_inconclusive_run: bool = False
 
 
 class PlainPopulations(NamedTuple):

@@ -94,7 +94,9 @@ class Egress:
             case "alignment":
                 check_summary(self._registry, outgoing)
                 self._audit_atlas_release(outgoing, server)
-                outgoing = messages.AtlasSummary(outgoing.content.arrays, outgoing.alignment_digest)
+                outgoing = messages.AtlasSummary(
+                    outgoing.content.arrays, outgoing.alignment_digest, outgoing.has_inconclusive_run
+                )
             case "populations":
                 outgoing = self._encrypt_populations(outgoing, server)
             case None:

@@ -23,7 +23,7 @@ from fedmatch.site.storage.atlases import read_atlas_parts
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.storage.continuity import has_valid_ctime_marker
-from fedmatch.storage.files import LOCK_FILE_NAME
+from fedmatch.storage.files import LOCK_FILE_NAME, is_serving
 from fedmatch.transport.membership import MembershipStore
 from fedmatch.transport.servers import ServerPool
 
@@ -41,8 +41,9 @@ def _needs_quorums(layout: SiteLayout) -> bool:
     if not layout.config.servers or has_valid_ctime_marker(layout.directory):  # That is the steward's confirmation.
         return False
     servers = MembershipStore(layout.directory, layout.config).placement.live_servers
-    # The nodes of a local cluster share one directory, so its snapshot reverts the servers too.
-    return not all((layout.directory.resolve().parent / name / LOCK_FILE_NAME).exists() for name in servers)
+    # The nodes of a stopped local cluster share one directory, so its snapshot reverts the servers too.
+    directories = [layout.directory.resolve().parent / name for name in servers]
+    return not all((path / LOCK_FILE_NAME).exists() and not is_serving(path) for path in directories)
 
 
 class ExportGate:

@@ -1,0 +1,82 @@
+"""A version's labels come from one import, and its axes continue the last ones that a site could export."""
+
+import anndata
+import numpy as np
+import pytest
+
+import fedmatch
+from fedmatch.errors import InputError
+from fedmatch.site.atlas_export import load_atlas
+from fedmatch.site.commands.prepare import register_dataset
+from fedmatch.site.export import load_result
+from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.synthetic.writer import write_site
+from tests.atlas.consortium import complete_atlas, run_consortium, wait_for_status
+from tests.system.commands import wait_until
+from tests.system.release_cluster import change_policy, get_directory
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with run_consortium(tmp_path_factory.mktemp("atlas") / "cluster", 4, 1) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def client(cluster):
+    return fedmatch.Client(cluster.directory)
+
+
+def list_labels(cluster, site, version=None):
+    return set(load_atlas(get_directory(cluster, site), "labels", version).obs["atlas_label"].dropna())
+
+
+def test_update_of_a_paused_atlas_keeps_its_exported_axes(cluster, client):
+    directory, datasets = get_directory(cluster, "rna-2"), ["protein-1", "rna-1", "rna-2"]
+    with change_policy(cluster, "rna-1", released_labels=()):
+        client.submit_atlas("axes", "label", datasets=datasets, labels_from="rna")
+        status = wait_for_status(client, "axes", lambda status: status.embedding == "complete")
+        assert status.state != "succeeded"
+        first = load_atlas(directory, "axes")
+        client.update_atlas("axes", drop="rna-1")
+        complete_atlas(client, "axes")
+    second = load_atlas(directory, "axes")
+    assert second.uns["atlas"]["axis_shift"] < 0.5
+    assert np.linalg.norm(first.obsm["X_atlas"] - second.obsm["X_atlas"], axis=1).mean() < 0.5
+
+
+def test_version_has_the_labels_of_one_import(cluster, client, tmp_path):
+    def import_labels(prefix):
+        cells = source.copy()
+        cells.obs["label"] = prefix + cells.obs["label"].astype(str)
+        cells.write_h5ad(path)
+        previous = client.list_datasets().get("rna-1/edited")
+        register_dataset(layout, "edited", str(path), options, thread_count=1)
+        wait_until(lambda: client.list_datasets().get("rna-1/edited") != previous)
+
+    layout, path = load_layout(get_directory(cluster, "rna-1")), tmp_path / "cells.h5ad"
+    registration = find_registration(layout, "synthetic")
+    write_site(registration.source, path, thread_count=1)
+    source, options = anndata.read_h5ad(path), registration.options
+    with change_policy(cluster, "rna-1", datasets=("*",)):
+        import_labels("old ")
+        client.submit_atlas("labels", "label", datasets=["protein-1", "rna-1/edited"], labels_from="rna")
+        (run,) = complete_atlas(client, "labels").runs
+        import_labels("new ")
+        with pytest.raises(InputError, match=r"annotations of dataset edited have changed .* `fedmatch atlas update`"):
+            client.load_atlas_map("labels")
+        assert client.update_atlas("labels").version == 2
+        assert complete_atlas(client, "labels").runs[0].run_id == run.run_id
+        assert {label[:3] for label in list_labels(cluster, "protein-1")} == {"new"}
+        assert {label[:3] for label in list_labels(cluster, "protein-1", 1)} == {"old"}
+        labels = load_result(get_directory(cluster, "protein-1"), run.run_id).obs["match_label"].dropna()
+        assert {label[:3] for label in labels} == {"new"}
+
+        with change_policy(cluster, "rna-1", released_labels=()):
+            client.update_atlas("labels", add="protein-2")
+            import_labels("third ")
+        wait_for_status(client, "labels", lambda status: any("have changed" in (r.reason or "") for r in status.runs))
+        client.update_atlas("labels")
+        complete_atlas(client, "labels")
+        assert {label[:3] for site in ("protein-1", "protein-2") for label in list_labels(cluster, site)} == {"thi"}
