@@ -153,6 +153,7 @@ def test_removal_by_the_researcher_is_audited(client, layout):
 def test_withdrawal_stops_runs_and_releases_and_survives_an_old_backup(
     cluster, client, layout, sources, first_run, tmp_path
 ):
+    earlier_plan = client.plan_run(*SIDES)
     donors = anndata.read_h5ad(sources / "protein.h5ad").obs["donor"]
     donor, removed_id = donors.iloc[0], complete_run(client).run_id
     client.transfer_labels(first_run.run_id, "label", sender="protein")
@@ -203,4 +204,7 @@ def test_withdrawal_stops_runs_and_releases_and_survives_an_old_backup(
     assert_donor_is_not_exported(first_run.run_id)
     with pytest.raises(InputError, match="removed"):
         load_result(layout.directory, removed_id)
-    assert "withdrawn" in complete_run(client).reason
+    with pytest.raises(InputError, match="publishes no protein dataset"):  # The servers omit it from the catalog.
+        client.plan_run(*SIDES)
+    client.submit_plan(earlier_plan)
+    assert "withdrawn" in client.wait_for_run(earlier_plan.run_id, timeout_seconds=TIMEOUT_SECONDS).reason
