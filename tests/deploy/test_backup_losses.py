@@ -20,7 +20,7 @@ from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.sender import DatasetSender
 from fedmatch.storage.direct import DirectWriter
-from tests.archives.archive import extract_archive
+from tests.archives.archive import extract_archive, extract_atlases
 from tests.system.commands import run_command
 
 
@@ -197,3 +197,12 @@ def test_backup_lets_a_release_store_its_columns(directory, tmp_path, monkeypatc
 
     monkeypatch.setattr(backup, "_add_log", store_columns)
     assert not write_backup(directory, tmp_path / "rna.zip").losses
+
+
+@pytest.mark.parametrize("kind", ["atlases", "alignments"])
+def test_deleted_file_of_an_atlas_replaces_nothing(tmp_path, kind):
+    directory = min(extract_atlases(tmp_path / "archive").directory.glob("nodes/*/data/alignments")).parents[1]
+    write_backup(directory, tmp_path / "site.zip")
+    delete_files(directory, f"*/{kind}/*")
+    with pytest.raises(InputError, match=f"not replaced.*{kind}/"):
+        write_backup(directory, tmp_path / "site.zip")

@@ -52,7 +52,7 @@ def test_each_edit_of_the_policy_has_one_entry_with_the_changed_keys(cluster):
     ]
 
 
-def test_refused_run_and_release_are_listed_once_with_their_parties(cluster):
+def test_refused_run_and_release_are_listed_with_their_parties(cluster):
     client = fedmatch.Client(cluster.directory)
     wait_until(lambda: all(site.datasets for site in client.get_overviews()[0].sites))
     run_id = complete_run(client)
@@ -63,7 +63,8 @@ def test_refused_run_and_release_are_listed_once_with_their_parties(cluster):
     plan = client.plan_run("protein", "rna")
     with change_policy(cluster, "rna", partners=("north",)):
         assert client.wait_for_run(client.submit_plan(plan, is_new=True).run_id).state == "refused"
-    release, run = list_entries(cluster, "denial")
+    release, repetition, run = list_entries(cluster, "denial")
+    assert repetition.content == release.content
     assert run.content == {
         "request": "run",
         "reason": "the policy does not allow partner protein",

@@ -1,12 +1,13 @@
 """The commands that start a node."""
 
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 from fedmatch.cli.options import NodeDirectory
 from fedmatch.errors import InputError
-from fedmatch.storage.files import lock_directory, lock_storage_directory
+from fedmatch.storage.files import create_directory, lock_directory, lock_storage_directory
 
 
 def _run_node(directory: Path, role: str, serve: Callable[[Path], Coroutine[Any, Any, None]]) -> None:
@@ -19,9 +20,11 @@ def _run_node(directory: Path, role: str, serve: Callable[[Path], Coroutine[Any,
     storage_directories = [directory / load_node_config(directory).data_directory] if role == "server" else []
     if role == "site":
         from fedmatch.site.state.identity import claim_mirror
-        from fedmatch.site.storage.layout import load_layout
+        from fedmatch.site.storage.layout import REMOVED_RUNS, load_layout
 
         claim_mirror(layout := load_layout(directory), identity.name)
+        with suppress(OSError):  # A removal that has to free a full disk could not create it.
+            create_directory(directory / REMOVED_RUNS)
         storage_directories = [layout.data_directory, layout.mirror_directory]
     lock_directory(directory)
     for storage_directory in storage_directories:

@@ -20,6 +20,7 @@ from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.state import kinds
 from fedmatch.site.state.log_segments import AuditLineEntry, iterate_frames
+from fedmatch.site.storage.atlases import create_atlas_store
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.datasets import list_stored_directories
 from fedmatch.site.storage.layout import SiteLayout
@@ -91,7 +92,7 @@ def _list_deleted_files(layout: SiteLayout, previous: Manifest, current: Manifes
     )
     with closing(RecordReader(layout)) as records:
         for name in sorted(previous_names - names):
-            if name.startswith(("results/", "releases/")):
+            if name.startswith(("results/", "releases/", "selections/")):
                 record = records.read_record(run_id := name.split("/")[1])
                 if record is not None and record.has_result and not layout.is_run_removed(run_id):
                     yield name
@@ -100,6 +101,10 @@ def _list_deleted_files(layout: SiteLayout, previous: Manifest, current: Manifes
                     yield name
             elif name.startswith("columns/"):
                 if name.split("/")[1] in kept_digests and PurePosixPath(name).name.startswith("masks-"):
+                    yield name
+            elif name.startswith(("atlases/", "alignments/")):
+                atlas = create_atlas_store(layout).read_file(name.partition("/")[2])
+                if atlas is None or not atlas.actions:  # A cancellation or a removal deletes the alignment.
                     yield name
             elif name.startswith("catalog/"):
                 if PurePosixPath(name).stem not in removed_names:

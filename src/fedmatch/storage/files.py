@@ -159,6 +159,17 @@ def copy_file(source: Path, target: Path) -> None:
         writer.finish()
 
 
+def move_file(source: Path, target: Path) -> None:
+    """Replace the stored file `target`, whose directory may be a link to another file system. Flush that afterwards."""
+    delete_link(target)
+    try:
+        source.replace(target)
+    except OSError as error:
+        if error.errno != errno.EXDEV:
+            raise
+        copy_file(source, target)
+
+
 @contextmanager
 def create_equal_files(paths: Iterable[Path]) -> Iterator[DirectWriter]:
     """Yield a writer to all of the new `paths`. Their content is durable after the block, but not their names."""

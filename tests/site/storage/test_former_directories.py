@@ -1,6 +1,8 @@
 """Directories and link targets that hold a site's data although its configuration does not name them."""
 
+import os
 import shutil
+import tempfile
 
 import pytest
 from msgspec.structs import replace
@@ -88,3 +90,14 @@ def test_withdrawal_names_a_link_whose_target_is_away(site, cohort, tmp_path, pa
     (tmp_path / "unmounted").rename(tmp_path / "archive")
     site.withdraw_donor("blood", "P1")
     assert site.count_cells("blood") == REMAINING_COUNTS
+
+
+@pytest.mark.skipif(not os.access("/dev/shm", os.W_OK), reason="it needs a second file system")
+@pytest.mark.parametrize("kind", ["cells", "datasets"])
+def test_directory_that_is_linked_to_another_file_system_takes_new_files(site, cohort, kind):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        (site.layout.data_directory / kind).symlink_to(directory)
+        site.prepare_cells("blood", cohort)
+        site.withdraw_donor("blood", "P1")
+        assert site.count_cells("blood", 0) == site.count_cells("blood") == REMAINING_COUNTS
+        assert not list(repair_site_files(site.layout))

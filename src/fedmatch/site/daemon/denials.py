@@ -41,8 +41,16 @@ def _describe_request(message: messages.ServerToSite) -> tuple[str | None, dict[
     return None, {"request": type(message).__name__}
 
 
+def _is_repeated_automatically(message: messages.ServerToSite) -> bool:
+    """Only an atlas signs a release before the run's version is known. Any other is a request of the researcher."""
+    with suppress(msgspec.DecodeError):
+        if isinstance(message, messages.GetReleaseKey | messages.ComputeRelease | messages.Release):
+            return decode_release_request(message.signed_release).version is None
+    return True
+
+
 class DenialAuditor:
-    """Paused runs and atlases repeat their requests, so a process audits each refusal once."""
+    """Paused runs and atlases retry by themselves, so a process audits each of their refusals once."""
 
     def __init__(self, host: SiteHost) -> None:
         self._host = host
@@ -58,7 +66,8 @@ class DenialAuditor:
         digest = compute_digest(msgspec.json.encode([run_id, content]))
         if digest in self._audited_digests or is_column_refusal(rejection):  # The egress audits those.
             return
-        self._audited_digests[digest] = None
+        if _is_repeated_automatically(message):
+            self._audited_digests[digest] = None
         if len(self._audited_digests) > _MAX_REMEMBERED_COUNT:
             del self._audited_digests[next(iter(self._audited_digests))]
         try:

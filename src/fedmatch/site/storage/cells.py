@@ -30,7 +30,7 @@ from fedmatch.site.storage.datasets import (
     read_withdrawn_rows,
 )
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.files import create_directory, delete_link, delete_path, sync_path, write_file
+from fedmatch.storage.files import create_directory, delete_path, move_file, sync_path, write_file
 
 if TYPE_CHECKING:
     from fedmatch.datasets.store.reader import StoredCells
@@ -98,8 +98,7 @@ def install_files(layout: SiteLayout, name: str, file_names: Sequence[str], stag
                 write_file(directory / _UNCOMMITTED_MARKER)
             for file_name in file_names:
                 if (staged_directory / file_name).exists():
-                    delete_link(directory / file_name)
-                    (staged_directory / file_name).replace(directory / file_name)
+                    move_file(staged_directory / file_name, directory / file_name)
             sync_path(directory)
 
 

@@ -27,9 +27,9 @@ from fedmatch.site.storage.tombstones import read_tombstones
 from fedmatch.storage.files import (
     copy_file,
     create_directory,
-    delete_link,
     inherit_owner,
     lock_file,
+    move_file,
     sync_path,
     write_file,
 )
@@ -172,12 +172,12 @@ def install_copies(layout: SiteLayout, staged_directories: Sequence[Path], name:
     """Move a directory on each disk to the directory `name` of its datasets. Call it with `lock_datasets` held."""
     for staged_directory, root in zip(staged_directories, layout.dataset_roots, strict=True):
         create_directory(root)
-        if not (root / name).exists():
+        if not (root / name).exists() and root.stat().st_dev == staged_directory.stat().st_dev:
             staged_directory.rename(root / name)
-        else:  # Its content is equal or damaged. Runs may be reading it, so no file is ever absent.
-            for path in list(staged_directory.iterdir()):
-                delete_link(root / name / path.name)
-                path.replace(root / name / path.name)
+        else:  # Any content is equal or damaged. Runs may be reading it, so no file is ever absent.
+            create_directory(root / name)
+            for path in sorted(staged_directory.iterdir(), key=lambda path: path.name == MANIFEST_NAME):
+                move_file(path, root / name / path.name)
             sync_path(root / name)
         sync_path(root)
 
