@@ -7,7 +7,7 @@ The script needs root.
 import subprocess
 import time
 
-from harness import OPTIONS, run_scenario
+from harness import OPTIONS, run_scenario, wait_until
 
 
 def find_bug(consortium):
@@ -17,6 +17,7 @@ def find_bug(consortium):
     consortium.transfer_to_service("north", "north-mirror")
     consortium.start_node("hub")
     consortium.start_node("north", as_service=True)
+    wait_until(lambda: "connected to server" in (consortium.root / "north.log").read_text(), "the site's start", 280)
     subprocess.run(["cp", template_path, consortium.root / "north/policy.toml"], check=True)
     if OPTIONS.control:
         consortium.transfer_to_service("north/policy.toml")
