@@ -25,7 +25,8 @@ Two files that were both filtered or sorted differently and then renumbered to t
 
 `uns["log1p"]` describes X or a layer. Ignoring it in any file with layers would refuse the usual `layers["raw"] = X.copy()` before the
 logarithm of intensities. A test of the tails would refuse logarithms of rare markers. So each layer must be excluded as the record's
-sole subject, by a range or an identity: it has counts or large values, X is a linear function of it, or X is one of its logarithm.
+sole subject, by a range or an identity: it has counts or large values, X is a linear function of it, or X is one of its logarithm,
+with or without `normalize_total`. Of 89 outputs of scanpy and muon on the public data, that last identity kept two free of a question.
 Layers are read only if the values of X leave the scale open, so log-normalised counts cost nothing more.
 
 My first fix read uncentred z-scores as `scaled`. The run was then inconclusive: that scale recovers each gene's level from the

@@ -64,6 +64,12 @@ def test_range_index_of_a_filtered_parquet_file_names_no_cell(tmp_path):
     assert read_contents(path)["names"] == list(map(str, pd.read_parquet(path).index))
 
 
+def test_names_of_an_image_and_an_object_keep_their_space(tmp_path):
+    names = ["1 1", "1 2", "2 1"]
+    path = write_matrix_market(tmp_path, SQUARE[:, :2], {"genes.tsv": "CD3E\nCD4", "barcodes.tsv": "\n".join(names)})
+    assert read_contents(path, "rna")["names"] == names
+
+
 def write_square_matrix(directory, matrix, name, prefix="", comment=""):
     scipy.io.mmwrite(directory / name, csr_matrix(matrix), comment, symmetry="general")
     (directory / f"{prefix}genes.tsv").write_text("CD3E\nCD4\nCD8A\n")

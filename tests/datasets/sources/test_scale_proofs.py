@@ -37,6 +37,11 @@ LAYER_CASES = {
     "counts": (LOGARITHMS, {"counts": ANTIBODY_COUNTS}, "log"),
     "large linear values": (standardize_columns(LOGARITHMS), {"raw": INTENSITIES}, "scaled"),
     "small linear values": (np.log1p(SMALL), {"raw": SMALL}, "log"),
+    "values before the normalisation": (
+        standardize_columns(np.log1p(SMALL / SMALL.sum(axis=1, keepdims=True) * np.median(SMALL.sum(axis=1)) * 1.03)),
+        {"raw": SMALL},
+        "scaled",
+    ),
     "copies before the scaling": (
         standardize_columns(np.log1p(SMALL)).clip(max=5),
         {"raw": SMALL, "log": np.log1p(SMALL).astype(np.float32)},
@@ -78,8 +83,8 @@ def test_uncentred_z_scores_of_rare_genes_prove_no_linear_scale(tmp_path, has_re
 
 
 def test_logarithms_with_one_total_are_not_read_as_linear(tmp_path):
-    values = 1e4 * LOGARITHMS / LOGARITHMS.sum(axis=1, keepdims=True)
-    assert read_scale([write_h5ad(tmp_path, create_cells(values))]) == "ambiguous"
+    values = 1e4 * np.log1p(NORMALIZED) / np.log1p(NORMALIZED).sum(axis=1, keepdims=True)
+    assert read_scale([write_h5ad(tmp_path, create_cells(values))], "rna") == "ambiguous"
     assert read_scale([write_h5ad(tmp_path, create_cells(NORMALIZED))], "rna") == "intensities"
 
 

@@ -27,11 +27,14 @@ class NameList(NamedTuple):
         return [fields[index] for fields in self.rows]
 
 
-def read_list(path: Path) -> list[list[str]]:
+def read_list(path: Path, *, splits_repeated_ids: bool = False) -> list[list[str]]:
+    """Names such as "1 17", of an image and an object, repeat their first word. Row numbers and ids do not."""
     rows = [row.fields for row in read_rows(path, "," if ".csv" in path.suffixes else "\t")]
     # R's write.table separates fields by spaces, which the name of an antibody may contain too.
     if rows[1:] and all(len(row) == 1 and re.match(r"(\d+|ENS[\w.]+) ", row[0]) for row in rows[1:]):
-        return [row.fields for row in read_rows(path, " ")]
+        split_rows = [row.fields for row in read_rows(path, " ")]
+        if splits_repeated_ids or len({fields[0] for fields in split_rows}) == len(split_rows):
+            return split_rows
     return rows
 
 

@@ -4,7 +4,7 @@ A scale follows from metadata, from a range that only one scale can have, or fro
 the values only suggests a scale, or refuses one.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
 
 import numpy as np
@@ -30,6 +30,7 @@ _MAX_SCALED_DEVIATION = 3
 """Above the standard deviation of any common z-scored feature in a sample, or in a subset of the cells."""
 _MAX_AFFINE_ERROR = 1e-5
 """Of 1 minus a correlation. It allows for values that were rounded to float16."""
+_USUAL_TOTALS = 1e2, 1e3, 1e4, 1e6
 _MAX_CHANNEL_VALUE = 4096
 _MAX_LOG_TAIL = 0.23
 """The tails of public and simulated linear panels were at least 0.32, and most of their logarithms at most 0.21."""
@@ -249,13 +250,24 @@ def _are_affine(first: Array, second: Array) -> bool:
     return bool(is_tested.any() and ((x * y).sum(axis=0) >= (1 - _MAX_AFFINE_ERROR) * norms)[is_tested].all())
 
 
+def _generate_transformations(layer: Array) -> Iterator[Array]:
+    """Yield `layer`, its logarithm, and that after `normalize_total`, whose default total a sample only estimates."""
+    yield layer
+    if layer.min() > -1:
+        yield np.log1p(layer)
+    if layer.min() >= 0:
+        totals = layer.sum(axis=1, keepdims=True)
+        for total in (*_USUAL_TOTALS, *np.median(totals[totals > 0]) * np.geomspace(0.8, 1.25, 45)):
+            yield np.log1p(layer * (total / np.where(totals > 0, totals, 1)))
+
+
 def may_own_log_metadata(layer: Array, values: Array) -> bool:
     """Whether a record of a logarithm may describe `layer` and not `values`. Both have the same cells and features."""
     layer, values = (np.nan_to_num(matrix.astype(float), posinf=0, neginf=0) for matrix in (layer, values))
     cells = _Cells(_convert_block(layer), "protein")
     if len(cells.values) == 0 or cells.is_counts.all() or cells.exceed_logarithms():
         return False
-    return not (_are_affine(layer, values) or (layer.min() > -1 and _are_affine(np.log1p(layer), values)))
+    return not any(_are_affine(candidate, values) for candidate in _generate_transformations(layer))
 
 
 def _convert_block(block: Array | csr_array) -> csr_array:

@@ -23,7 +23,7 @@ from fedmatch.datasets.sources.fcs_keywords import read_keywords
 from fedmatch.datasets.sources.feature_types import TYPE_HEADER
 from fedmatch.datasets.sources.formats import find_reader
 from fedmatch.datasets.sources.headers import ColumnIdentity, Header
-from fedmatch.datasets.sources.name_lists import NameList, describe_tenx_features
+from fedmatch.datasets.sources.name_lists import NameList, describe_tenx_features, read_list
 from fedmatch.datasets.sources.tenx import MatrixMarketFile, TenxHdf5File, list_visible_files
 from fedmatch.datasets.sources.vocabulary import find_coordinate_columns
 from fedmatch.delimited import MISSING_VALUES, NO_BREAK_SPACE, read_rows
@@ -48,6 +48,9 @@ class _AnnData05(AnnDataFile):
 class _MatrixMarket05(MatrixMarketFile):
     def _has_cells_as_columns(self, header: bytes, cell_path: Path) -> bool:
         return True
+
+    def _read_list(self, path: Path) -> list[list[str]]:
+        return read_list(path, splits_repeated_ids=True)
 
 
 class _Parquet05(ParquetTable):
