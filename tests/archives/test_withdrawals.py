@@ -13,6 +13,7 @@ from fedmatch.site.migration.steps import load_migrated_layout
 from fedmatch.site.storage.catalog import find_registration, list_all_registrations
 from tests.archives.archive import RELEASES, extract_archive
 from tests.archives.exports import assert_same_export
+from tests.site.migration.old_sites import withdraw_donor
 from tests.site.sites import remove_servers
 
 DONOR = "donor-3"
@@ -38,7 +39,8 @@ def test_migrated_sites_export_the_same_and_then_lose_exactly_one_donor(tmp_path
             with pytest.raises(InputError, match="put its source back"):
                 withdraw_site_donor(layout.directory, "cells", DONOR)
             continue
-        withdraw_site_donor(layout.directory, "cells", DONOR)
+        # This dataset of release 0.1.0 has the same ids in a column, but no donors.
+        assert withdraw_donor(layout, "cells", DONOR) == ["table"] * ((release, side) == ("0.1.0", "protein"))
         registration, expected_names = find_registration(layout, "cells"), donors[side].index[donors[side] != DONOR]
         assert bool(registration.predecessors) == has_cells
         assert not has_cells or registration.manifest.cell_count == len(expected_names)

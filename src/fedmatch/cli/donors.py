@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from fedmatch.cli.options import JsonFlag, NodeDirectory, print_json
+from fedmatch.cli.options import JsonFlag, NodeDirectory, PublishFlag, print_json
 from fedmatch.cli.progress import show_progress
 from fedmatch.cli.successors import apply_declarations
 from fedmatch.errors import InputError
@@ -85,10 +85,12 @@ def link_donors(
     first: Annotated[str, typer.Argument(metavar="COHORT:ID")],
     second: Annotated[str, typer.Argument(metavar="COHORT:ID")],
     directory: NodeDirectory,
+    may_publish: PublishFlag = False,
 ) -> None:
     """State for good that two ids are one person. A dataset whose floors counted both is prepared again."""
     from fedmatch.site.donors.links import link_persons
     from fedmatch.site.donors.registry import read_registry
+    from fedmatch.site.governance.confirmation import confirm_withdrawals
     from fedmatch.site.governance.staleness import check_site_is_current
     from fedmatch.site.migration.steps import load_migrated_layout
 
@@ -97,6 +99,7 @@ def link_donors(
     link_persons(layout, _parse_id(first), _parse_id(second))
     print(f"{first} and {second} are one person.")
     apply_declarations(layout)
+    confirm_withdrawals(layout, may_publish=may_publish, subject="link")
 
 
 def assign_column(layout: "SiteLayout", name: str, donor_column: str, declaration: "Declaration") -> None:

@@ -215,8 +215,8 @@ def list_datasets(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
             print(f"  Shared lineages: {', '.join(status.lineages)}")
         if local_cells := describe_local_cells(status.lineage_counts):
             print(f"  {local_cells}")
-        if status.problem:
-            print(f"  Problem: {status.problem}")
+        for problem in filter(None, (status.problem, status.source_problem)):
+            print(f"  Problem: {problem}")
     for notice in policy.list_notices({status.name: status.side for status in statuses if status.side}):
         print(f"Policy: {notice}")
 

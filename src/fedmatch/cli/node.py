@@ -11,6 +11,7 @@ from fedmatch.cli.options import JsonFlag, NodeDirectory, print_json
 from fedmatch.errors import InputError
 from fedmatch.pki.identity import Role, validate_name
 from fedmatch.storage.files import create_directory, write_file
+from fedmatch.storage.paths import make_absolute
 from fedmatch.transport.config import CONFIG_FILE, NodeConfig, ServerAddress, write_node_config
 
 INIT_EPILOG = "Example: fedmatch init site --directory site --name hospital-a --server hub=https://hub.example:8443"
@@ -50,7 +51,7 @@ def create_node(
         raise InputError("a server needs --port")
     if role != "server" and not servers:
         raise InputError(f"a {role} needs at least one --server NAME=https://HOST:PORT")
-    mirror = "mirror" if mirror_directory is None else str(mirror_directory.absolute())
+    mirror = "mirror" if mirror_directory is None else str(make_absolute(mirror_directory))
     config = NodeConfig(
         servers=tuple(map(parse_server, servers or ())),
         listen_host=listen_host,

@@ -19,6 +19,7 @@ from fedmatch.cli.progress import show_progress, warn_if_stalled
 from fedmatch.cli.successors import apply_declarations
 from fedmatch.errors import FedmatchError, InputError, PolicyError
 from fedmatch.protocol.spec import Side
+from fedmatch.storage.paths import make_absolute
 from fedmatch.system import count_cores
 
 if TYPE_CHECKING:
@@ -170,7 +171,7 @@ def prepare_file(
                 options,
                 thread_count=thread_count or count_cores(),
                 report_progress=report_progress,
-                sheet_path=str(sheet_path.absolute()) if sheet_path else None,
+                sheet_path=str(make_absolute(sheet_path)) if sheet_path else None,
                 dropped_columns=dropped_columns or (),
                 declaration=declaration,
                 report_note=notes.append,

@@ -11,6 +11,7 @@ import typer
 
 from fedmatch.datasets.sources.base import Exclusion, SourceOptions
 from fedmatch.errors import InputError
+from fedmatch.storage.paths import make_absolute
 
 
 def _create_option(name: str, help_text: str, **settings: Any) -> Any:
@@ -89,7 +90,7 @@ def create_source_options(
         keep_features=tuple(keep_features or ()),
         panel=read_panel(panel_path) if panel_path else (),
         exclusions=tuple(map(_parse_exclusion, exclusions or ())),
-        cell_metadata=str(metadata_path.absolute()) if metadata_path else None,
+        cell_metadata=str(make_absolute(metadata_path)) if metadata_path else None,
         **fields,
     )
 

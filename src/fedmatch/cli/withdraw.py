@@ -35,12 +35,15 @@ def withdraw_site_donor(
 ) -> None:
     """Stop all use of a person's cells, delete them for good, and prepare their datasets again without them."""
     from fedmatch.site.daemon.workers.remote.dialer import list_uncleared_workers
+    from fedmatch.site.donors.reduced_copies import compute_feature_checksums
     from fedmatch.site.donors.registry import read_registry
     from fedmatch.site.governance.confirmation import check_disks_are_not_in_use, confirm_withdrawals
     from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
     from fedmatch.site.governance.withdrawal import withdraw_person
     from fedmatch.site.governance.withdrawal_scope import find_scope
+    from fedmatch.site.migration.blocks import describe_person_blocks
     from fedmatch.site.migration.steps import load_migrated_layout
+    from fedmatch.site.storage.catalog import list_all_registrations
     from fedmatch.site.storage.layout import load_layout
 
     if not is_dry_run:
@@ -50,6 +53,8 @@ def withdraw_site_donor(
         _assign_missing_donors(layout, dataset_name, donor_column, is_dry_run)
     person = _find_person(layout, dataset_name, cohort, donor)
     _check_datasets(layout, person, is_dry_run)
+    if not is_dry_run:
+        _cover_versions_without_donors(layout, person)
     if is_dry_run:
         _print_scope(layout, scope := find_scope(layout, person), "Would delete")
         for registration in scope.registrations:
@@ -58,7 +63,7 @@ def withdraw_site_donor(
         return
     is_repeated = read_registry(layout).has_withdrawn_person([person]) and not count_pending_erasures(layout)
     verb = "An earlier withdrawal has deleted" if is_repeated else "Deleted"
-    withdraw_person(layout, person)
+    withdraw_person(layout, person, compute_feature_checksums(layout, read_registry(layout), person))
     problems = []
     try:
         with show_progress() as report_progress:
@@ -79,8 +84,24 @@ def withdraw_site_donor(
         problems.append(f"cannot prepare a successor: {error}")
     problems += list_uncleared_workers(layout.directory, {version.digest for version in scope.versions})
     print("Source files, earlier exports and backups still hold the donor; this command does not change them.")
+    blocks = describe_person_blocks(layout, person, {item.info.digest for item in list_all_registrations(layout)})
     if problems:
-        raise UnavailableError("\n".join(problems))
+        raise UnavailableError("\n".join([*problems, *blocks]))
+    if blocks:
+        raise InputError(
+            "\n".join(["the person's known cells are erased, but the site may have further ones:", *blocks])
+        )
+
+
+def _cover_versions_without_donors(layout: "SiteLayout", person: "DonorId") -> None:
+    """Give them donors where their name has some, and suspect the others that may hold `person`."""
+    from fedmatch.site.governance.withdrawal_checks import suspect_datasets_without_donors
+    from fedmatch.site.migration.partitions import align_versions, assign_versions
+
+    for note in assign_versions(layout, count_cores()):
+        print(note)
+    align_versions(layout, count_cores())
+    suspect_datasets_without_donors(layout, person)
 
 
 def _assign_missing_donors(layout: "SiteLayout", name: str, donor_column: str, is_dry_run: bool) -> None:
@@ -124,17 +145,15 @@ def _check_datasets(layout: "SiteLayout", person: "DonorId", is_dry_run: bool) -
     """
     from fedmatch.site.donors.registry import read_registry
     from fedmatch.site.governance.erasure import is_dataset_lost
+    from fedmatch.site.governance.withdrawal_checks import check_all_sources
     from fedmatch.site.governance.withdrawal_scope import find_scope
     from fedmatch.site.storage.catalog import find_version
     from fedmatch.site.storage.datasets import get_dataset_directories
-    from fedmatch.site.storage.source_check import check_source_is_unchanged
 
     if read_registry(layout).has_withdrawn_person([person]):
         return
-    scope = find_scope(layout, person)
-    for registration in scope.registrations:
-        check_source_is_unchanged(layout, registration)
-    for version in () if is_dry_run else scope.versions:
+    check_all_sources(layout)
+    for version in () if is_dry_run else find_scope(layout, person).versions:
         with suppress(FedmatchError, OSError):
             if is_dataset_lost(get_dataset_directories(layout, version.digest)):
                 from fedmatch.site.commands.prepare import restore_dataset  # The readers take a second to import.

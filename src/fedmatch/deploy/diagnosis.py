@@ -247,13 +247,23 @@ def _check_worker(directory: Path) -> str:
 
 
 def _check_persons(directory: Path) -> str:
+    from fedmatch.site.governance.person_checks import list_excluded_cells  # The readers take a second to import.
+
     layout = load_layout(directory)
     if (registry := read_registry(layout)).is_outdated:
         raise InputError(OUTDATED_REGISTRY_MESSAGE)
     reasons = (describe_block(layout, version.info.digest) for version in list_all_registrations(layout))
-    if details := list(dict.fromkeys(filter(None, reasons))):
+    if details := [*dict.fromkeys(filter(None, reasons)), *list_excluded_cells(layout)]:
         raise InputError("; ".join(details))
     return f"{len(registry.person_ids):,} registered, of whom {len(registry.withdrawn_persons):,} have withdrawn"
+
+
+def _review_imports(directory: Path) -> Iterator[Finding]:
+    from fedmatch.site.governance.person_checks import list_doubts
+
+    with suppress(FedmatchError, OSError):  # An unreadable catalog or registry has its own finding.
+        for doubt in list_doubts(load_layout(directory)):
+            yield Finding("imports", True, doubt, is_warning=True)
 
 
 def _check_copies(directory: Path) -> str:
@@ -344,6 +354,7 @@ def _run_checks(directory: Path, awaited_sites: Sequence[str], timeout_seconds: 
         yield from _check_sources(directory)
         yield _run_check("copies", partial(_check_copies, directory))
         yield _run_check("persons", partial(_check_persons, directory))
+        yield from _review_imports(directory)
         yield _run_check("results", partial(_check_results, directory))
         for name, cause in probe_workers(directory).items():
             yield Finding(f"worker {name}", cause is None, cause or "it answers")

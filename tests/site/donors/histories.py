@@ -110,6 +110,10 @@ class History:
         self._merged_persons, self._withdrawn_persons, self._version_cells = {}, set(), {}
         self._kill_count, self.log = None, []
 
+    @property
+    def layout(self):
+        return self._site.layout
+
     def _resolve_person(self, person):
         return self._resolve_person(self._merged_persons[person]) if person in self._merged_persons else person
 
@@ -206,7 +210,7 @@ class History:
                     "Collect more donors|too few donors|every cell of the source is of a withdrawn", str(error)
                 ):
                     if "--reassign-donors" in options:
-                        self._check_forbidden_cells()
+                        self.check_forbidden_cells()
                     raise FloorError from error
                 options = options | self._find_remedy(str(error), dataset, is_correction)
         raise AssertionError("the remedies do not end the refusals")
@@ -380,7 +384,7 @@ class History:
     def _describe_cells(self, cells):
         return f"{len(cells)} cells of the persons {sorted({self._cell_specimens[cell].person for cell in cells})}"
 
-    def _check_forbidden_cells(self):
+    def check_forbidden_cells(self):
         for dataset, _, prepared, stored in self._iterate_versions():
             specimens = {cell: self._cell_specimens[cell] for cell in (*prepared, *stored)}
             cells = [cell for cell, item in specimens.items() if not item.has_consent]
@@ -399,7 +403,7 @@ class History:
             assert not cells, f"{dataset.name} has outdated labels for {self._describe_cells(cells)}"
 
     def check_site(self):
-        self._check_forbidden_cells()
+        self.check_forbidden_cells()
         current_cells = {}
         for dataset, version, prepared, stored in self._iterate_versions():
             assert len(set(prepared)) == len(prepared), f"{dataset.name} stores cells twice"

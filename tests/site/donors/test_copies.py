@@ -102,10 +102,11 @@ def test_withdrawn_cells_are_refused_under_another_id_or_without_one(site, cohor
     assert site.count_cells("copy") == REMAINING_COUNTS
 
 
-def test_withdrawn_cells_with_fewer_features_are_recognized_by_their_names(site, cohort):
+def test_withdrawn_cells_with_other_values_are_recognized_by_their_names(site, cohort):
     site.prepare_cells("blood", cohort)
     site.withdraw_donor("blood", "P1")
     donor_map = {f"S{person}": [f"P{person}"] for person in range(6) if person != 1}
+    cohort.X += 1
     with pytest.raises(InputError, match=r"'S1' .* has the cell names that dataset blood has for 'P1'"):
         site.prepare_cells("copy", rename_donors(cohort[:, 5:]), donor_map=donor_map)
 
@@ -116,12 +117,36 @@ def test_known_cells_without_a_donor_column_are_refused(site, cohort):
         site.prepare_cells("copy", rename_cells(cohort), donor_column=None)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only hashes over all features remain")
-def test_withdrawn_cells_with_fewer_features_and_other_names_are_a_question(site, cohort):
-    """Release 0.4.0 refused them."""
-    cohort.X += 1
-    site.prepare_cells("blood", cohort)
+@pytest.mark.parametrize(
+    ("rows", "features"),
+    [
+        (slice(None), slice(1, None)),
+        (slice(30), slice(1, None)),
+        (slice(60, None), slice(-1)),
+        (slice(None, None, -1), slice(None, None, 3)),
+    ],
+)
+def test_withdrawn_cells_with_fewer_features_and_other_names_are_a_question(site, cohort, rows, features):
+    cohort.X += np.random.default_rng(0).random(cohort.shape, np.float32)
+    site.prepare_cells("blood", cohort, value_scale="intensities")
     site.withdraw_donor("blood", "P1")
+    (site.directory / "blood.h5ad").unlink()
     donor_map = {f"S{person}": [f"P{person}"] for person in range(6) if person != 1}
-    with pytest.raises(InputError, match="'P1'"):
-        site.prepare_cells("copy", rename_cells(rename_donors(cohort[:, 1:])), donor_map=donor_map)
+    with pytest.raises(
+        InputError, match=r"(?s)persons:\n  donor 'S1' [^\n]* 'P1' of cohort default has withdrawn[^\n]*\nIf"
+    ):
+        site.prepare_cells(
+            "copy", rename_cells(rename_donors(cohort[rows, features])), donor_map=donor_map, value_scale="intensities"
+        )
+
+
+@pytest.mark.parametrize("mean_count", [3, 10, 300])
+def test_other_cells_with_fewer_features_than_the_withdrawn_ones_are_accepted(site, mean_count):
+    generator = np.random.default_rng(0)
+    profiles = generator.dirichlet(np.ones(30) / 3, 5)
+    for index, name in enumerate(("first", "second")):
+        counts = generator.poisson(mean_count * profiles[generator.integers(5, size=CELL_COUNT)]).astype(np.float32)
+        site.prepare_cells(
+            name, rename_cells(create_cohort(index, counts), name)[:, index:], cohort=name, value_scale="counts"
+        )
+        site.withdraw_donor(name, "P1")

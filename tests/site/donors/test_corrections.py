@@ -2,23 +2,29 @@
 
 import json
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from fedmatch.errors import InputError, NotFoundError
+from fedmatch.cli.node import parse_server
+from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.donors.links import link_persons
 from fedmatch.site.donors.records import DonorId
 from fedmatch.site.donors.registry import read_registry
+from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.inventory import list_dataset_statuses
 from fedmatch.site.governance.policy import load_policy
+from fedmatch.site.governance.withdrawal import withdraw_person
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.records import read_site_record
+from fedmatch.transport.config import write_node_config
+from fedmatch.transport.servers import ServerPool
 from tests.site.donors.runs import OPEN_POLICY, store_run
 from tests.site.governance.cohorts import (
     ALL_COUNTS,
@@ -104,13 +110,17 @@ def test_cells_of_a_dataset_without_donors_need_those_before_another_import(site
 def test_assignment_erases_a_person_who_has_withdrawn_before(site, cohort, capsys):
     site.prepare_cells("blood", cohort)
     site.prepare_cells("biopsies", create_other_cohort(), donor_column=None)
-    site.withdraw_donor("blood", "P1")
-    assert "Dataset biopsies has no donors" in capsys.readouterr().out
+    with pytest.raises(
+        InputError, match=r"(?s)known cells are erased.*dataset biopsies is not used.*donors assign biopsies"
+    ):
+        site.withdraw_donor("blood", "P1")
+    assert "Dataset biopsies has no donors" in capsys.readouterr().out and site.count_cells("blood") == REMAINING_COUNTS
     with pytest.raises(InputError, match=r"nothing was erased.*already has the donor ids"):
         site.withdraw_donor("biopsies", "P1", donor_column="donor")
     site.run_command("donors", "assign", "biopsies", "--donor-column", "donor", "--cohort", "default")
     assert site.count_cells("biopsies", 0) == site.count_cells("biopsies") == REMAINING_COUNTS
     assert site.read_stored_cells("biopsies") == site.read_cells("biopsies")
+    site.withdraw_donor("blood", "P1")
 
 
 @pytest.mark.parametrize("name", ["blood", "corrected"])
@@ -232,3 +242,30 @@ def test_swap_of_two_withdrawn_persons_is_no_question(site, cohort):
         site.withdraw_donor("blood", donor)
     site.prepare_cells("blood", cohort, min_metacell_donors=3)
     assert site.count_cells("blood") == [0, 0, 200, 200, 200, 200]
+
+
+def test_link_in_a_stopped_site_reports_that_no_server_holds_it(site, cohort):
+    site.prepare_cells("blood", cohort)
+    write_node_config(
+        site.layout.directory, replace(site.layout.config, servers=(parse_server("hub=https://127.0.0.1:1"),))
+    )
+    with (
+        patch.object(ServerPool, "broadcast_to_holders", return_value={}),
+        pytest.raises(UnavailableError, match=r"the link is in effect at this site.*--publish"),
+    ):
+        site.run_command("donors", "link", "default:P4", "default:P1")
+    assert len(read_registry(site.layout).person_ids) == 5
+
+
+def test_erasure_waits_for_partitions_that_a_killed_correction_has_not_divided(site, cohort):
+    site.prepare_cells("blood", rename_donors(cohort, ["P1", "P1", "P2", "P3", "P4", "P5"]))
+    with patch("fedmatch.site.commands.prepare.align_versions"):
+        site.prepare_cells("blood", cohort, reassigns_donors=True)
+    withdraw_person(site.layout, DonorId.create("default", "P1"))
+    with pytest.raises(UnavailableError, match="not yet divided"):
+        complete_erasures(site.layout)
+    site.withdraw_donor("blood", "P1")
+    assert site.count_cells("blood", 0) == REMAINING_COUNTS and site.read_stored_cells("blood") == site.read_cells(
+        "blood"
+    )
+    assert find_registration(site.layout, "blood").predecessors[0].manifest.cell_count == 1000

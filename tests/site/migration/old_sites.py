@@ -1,6 +1,9 @@
 """What the tests of the migration ask of a site."""
 
+import re
+
 from fedmatch.cli.withdraw import withdraw_site_donor
+from fedmatch.errors import InputError
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.erasure import complete_erasures
@@ -14,7 +17,14 @@ from fedmatch.site.storage.tombstones import read_tombstones
 
 
 def withdraw_donor(layout, name, donor):
-    withdraw_site_donor(layout.directory, name, donor)
+    """Return the datasets that the command has blocked and named, because they may hold the person too."""
+    try:
+        withdraw_site_donor(layout.directory, name, donor)
+    except InputError as error:
+        if "known cells are erased" not in str(error):
+            raise
+        return sorted(set(re.findall(r"dataset (\S+) is not used", str(error))))
+    return []
 
 
 def read_prepared_names(layout):

@@ -5,10 +5,12 @@ import shutil
 import numpy as np
 import pandas as pd
 import pytest
+from msgspec.structs import replace
 from scipy.sparse import csr_array
 
 from fedmatch.errors import InputError
 from fedmatch.site.commands.imports import restore_cells
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.governance.verification import repair_site_files
 from fedmatch.site.migration import cells as migrated_cells
 from fedmatch.site.migration.steps import migrate_site
@@ -120,6 +122,19 @@ def test_ids_that_were_corrected_before_the_upgrade_stop_a_withdrawal(tmp_path, 
     assert len(expected[name] - read_prepared_names(layout)[name]) == 100
 
 
+def test_source_that_gives_other_cells_since_before_the_upgrade_stops_every_withdrawal(tmp_path):
+    layout = extract_site(tmp_path, "copies")
+    expected = read_prepared_names(layout)
+    edit_table(tmp_path / "sources" / "copies-unrelated.csv", lambda table: table[1:])
+    for name in ("unrelated", "cohort"):
+        with pytest.raises(InputError, match=r"copies-unrelated\.csv has changed.*detach-source unrelated"):
+            withdraw_donor(layout, name, "P2")
+    assert read_prepared_names(layout) == expected
+    detach_source(layout, "unrelated")
+    withdraw_donor(layout, "unrelated", "P2")
+    assert len(expected["unrelated"] - read_prepared_names(layout)["unrelated"]) == 100
+
+
 @pytest.mark.parametrize("has_source", [True, False])
 def test_withdrawal_erases_the_donors_row_of_the_sample_sheet(tmp_path, has_source):
     layout = extract_site(tmp_path, "sheets")
@@ -153,3 +168,11 @@ def test_lost_dataset_that_cannot_be_prepared_again_is_imported_when_it_returns(
         moved_path.rename(path)
     migrate_site(layout)
     assert_remaining_cells_are_stored(layout)
+
+
+def test_dataset_whose_source_has_moved_before_the_upgrade_is_prepared_again_under_its_name(tmp_path):
+    layout = extract_site(tmp_path, "copies")
+    path = (tmp_path / "sources" / "copies-unrelated.csv").rename(tmp_path / "moved.csv")
+    old = find_registration(layout, "unrelated")
+    new = register_dataset(layout, "unrelated", str(path), replace(old.options, metacell_count=30), thread_count=1)
+    assert new.manifest.cell_count == 600 and [item.key for item in new.predecessors] == [old.key]

@@ -18,11 +18,13 @@ from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.donors.declaration import Declaration
+from fedmatch.site.donors.records import RegistryEntry
 from fedmatch.site.donors.registry import list_withdrawals, read_registry
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.withdrawal import repeat_withdrawals
 from fedmatch.site.migration.blocks import describe_block
+from fedmatch.site.migration.links import list_name_evidence
 from fedmatch.site.migration.steps import load_migrated_layout, migrate_site
 from fedmatch.site.migration.tokens import compute_old_token
 from fedmatch.site.storage.catalog import find_registration
@@ -70,15 +72,16 @@ def test_withdrawal_covers_proven_copies_and_blocks_those_that_may_hold_others(t
     expected = subtract_names(read_prepared_names(layout), erased_names, *covered_names)
     if not has_sources:
         shutil.rmtree(tmp_path / "sources")
-    withdraw_donor(layout, "cohort", "P3")
+    blocked_names = ["anonymous", *["panel"] * (not has_sources), "pools", "unrelated"]
+    assert withdraw_donor(layout, "cohort", "P3") == list_blocked_names(layout) == blocked_names
     assert read_prepared_names(layout) == expected
-    assert list_blocked_names(layout) == (["anonymous", "pools"] if has_sources else ["anonymous", "panel", "pools"])
 
 
 def test_block_ends_with_the_withdrawal_of_the_pool_or_with_the_stewards_statement(tmp_path):
     withdraw_donor(layout := extract_site(tmp_path, "copies"), "cohort", "P3")
     assert "its donor 'B' may be 'P3'" in describe_block(layout, find_registration(layout, "pools").info.digest)
-    clear_dataset("anonymous", layout.directory)
+    for name in ("anonymous", "unrelated"):
+        clear_dataset(name, layout.directory)
     assert list_blocked_names(layout) == ["pools"]
     withdraw_donor(layout, "pools", "B")
     assert "pools" not in list_blocked_names(layout)
@@ -114,7 +117,9 @@ def test_request_of_a_killed_withdrawal_blocks_the_site_until_the_migration_comp
     assert len(list_blocked_names(layout)) == 6
     migrate_site(layout)
     assert read_prepared_names(layout) == expected
-    assert not list_blocked_names(layout)
+    assert list_blocked_names(layout) == (
+        ["cohort", "panel", "subset"] if erased_names else []
+    )  # They have an equal id.
 
 
 @pytest.mark.parametrize("name", ["cohort", "subset", "panel"])
@@ -143,7 +148,7 @@ def test_site_restored_from_before_an_old_withdrawal_repeats_it_from_one_token(t
     repeat_withdrawals(layout, keys)
     complete_erasures(layout)
     expected, names = read_prepared_names(later), read_prepared_names(layout)
-    assert list_blocked_names(layout) == ["anonymous", "pools"]
+    assert list_blocked_names(layout) == ["anonymous", "pools", "unrelated"]
     assert all(names[name] == expected[name] for name in ("cohort", "subset", "panel", "unrelated"))
 
 
@@ -152,6 +157,29 @@ def test_old_token_of_a_dataset_that_the_site_lacks_is_left_to_the_steward(tmp_p
     with pytest.raises(InputError, match="confirm-withdrawals"):
         repeat_withdrawals(layout, [WithdrawalKey("1" * 64, "2" * 64)])
     assert not read_registry(layout).withdrawals
+
+
+def test_resolved_old_token_does_not_excuse_one_of_a_dataset_that_the_site_lacks(tmp_path):
+    layout, later = extract_site(tmp_path, "copies"), load_layout(tmp_path / "withdrawn")
+    keys = [WithdrawalKey(item.digest, item.token) for item in list_withdrawals(later) if item.dataset_name == "cohort"]
+    migrate_site(layout)
+    with pytest.raises(InputError, match="confirm-withdrawals"):
+        repeat_withdrawals(layout, [*keys, WithdrawalKey("1" * 64, "2" * 64)])
+    assert read_registry(layout).reported_keys == set(keys) and read_registry(layout).withdrawn_persons
+
+
+def test_equal_ids_and_row_numbers_from_one_path_link_nobody_unless_the_file_has_both_datasets(tmp_path):
+    migrate_site(layout := extract_site(tmp_path, "copies"))
+    registry, version = read_registry(layout), find_registration(layout, "cohort")
+    attribution = registry.attributions["cohort", version.info.digest]
+    registry = registry.add_entry(
+        RegistryEntry(registry.next_serial_number, attributions=(replace(attribution, dataset_name="other"),))
+    )
+    other = replace(version, info=replace(version.info, name="other"))
+    for item, is_proof in ((other, True), (replace(other, manifest=None), False)):
+        assert {evidence.is_proof for evidence in list_name_evidence(registry, version, attribution, [item])} == {
+            is_proof
+        }
 
 
 @pytest.mark.parametrize("holds_person", [True, False])

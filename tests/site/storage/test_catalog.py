@@ -52,9 +52,9 @@ def test_catalog_of_a_later_release_is_refused(tmp_path):
     layout = create_site(tmp_path)
     register_dataset(layout, "cells", SyntheticSite("protein", 400, 1, 1), PrepareOptions("protein"), thread_count=1)
     fields = json.loads(get_registration_path(layout, "cells").read_text())
-    assert fields["format_version"] == 4
+    assert fields["format_version"] == 5
     del fields["crc32"]
-    content = append_checksum(json.dumps(fields | {"format_version": 5}).encode())
+    content = append_checksum(json.dumps(fields | {"format_version": 6}).encode())
     create_catalog_store(layout).write_file("cells.json", content)
-    with pytest.raises(InputError, match="format version is 5"):
+    with pytest.raises(InputError, match="format version is 6"):
         find_registration(layout, "cells")

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from fedmatch.datasets.sources.base import Sample
 from fedmatch.delimited import read_records
 from fedmatch.errors import InputError
+from fedmatch.storage.paths import make_absolute
 
 SAMPLE_COLUMN = "sample"
 _FILE_COLUMN = "file"
@@ -63,7 +64,7 @@ class _Row(NamedTuple):
 def _read_rows(sheet_path: Path) -> Iterator[_Row]:
     for line_number, record in read_records(sheet_path, (_FILE_COLUMN,)):
         name = record.pop(next(key for key in record if key.lower() == _FILE_COLUMN)).replace("\\", "/")
-        yield _Row(line_number, name, Path(os.path.abspath(sheet_path.parent / name)), record)  # noqa: PTH100
+        yield _Row(line_number, name, make_absolute(sheet_path.parent / name), record)
 
 
 def _match_paths(row: _Row, paths: Sequence[Path]) -> list[Path]:
@@ -90,9 +91,9 @@ def collect_samples(
 ) -> tuple[Path, tuple[Sample, ...]]:
     """Return the absolute path of the source that `paths` form, and its `SourceOptions.samples`."""
     if len(paths) == 1 and sheet_path is None and name_pattern is None:
-        return paths[0].absolute(), ()
+        return make_absolute(paths[0]), ()
     # Symbolic links keep their own names. Sorting makes the dataset independent of the shell's locale.
-    paths = sorted(Path(os.path.abspath(path)) for path in paths)  # noqa: PTH100
+    paths = sorted(map(make_absolute, paths))
     annotations = _read_sample_sheet(sheet_path, paths) if sheet_path else {path: {} for path in paths}
     if missing := [path for path in paths if path not in annotations]:
         raise InputError(f"{sheet_path} has no row for {missing[0]} ({len(missing)} files are missing in all)")

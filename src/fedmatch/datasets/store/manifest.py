@@ -44,7 +44,7 @@ class Partition(msgspec.Struct, frozen=True, omit_defaults=True):
         return self.annotations_digest + ANNOTATIONS_SUFFIX
 
 
-class SourceFile(msgspec.Struct, frozen=True):
+class SourceFile(msgspec.Struct, frozen=True, omit_defaults=True):
     """A file or directory that an import read."""
 
     path: str
@@ -54,6 +54,8 @@ class SourceFile(msgspec.Struct, frozen=True):
 
     None if the file was so recent that a write might not have changed them.
     """
+    mount_point: str = "/"
+    """While it is not mounted, a missing file has not been deleted."""
 
 
 class Origin(msgspec.Struct, frozen=True, omit_defaults=True):

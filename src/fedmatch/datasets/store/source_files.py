@@ -12,6 +12,7 @@ from xxhash import xxh3_128
 
 from fedmatch.datasets.store.manifest import SourceFile
 from fedmatch.storage.files import open_descriptor
+from fedmatch.storage.mount_points import find_mount_point
 
 _FINE_RESOLUTION_NS = 20_000_000
 _COARSE_RESOLUTION_NS = 2_000_000_000
@@ -55,12 +56,14 @@ def read_state(paths: Iterable[Path], context: object = None) -> SourceState:
     """Programs can set a file's modification time but not its change time, so every write changes the state."""
     now, fields, is_settled = time.time_ns(), [context], True
     for path in paths:
-        with suppress(OSError):  # An absent file changes the state by its missing fields.
+        try:
             for file in _list_files(path):
                 status = _read_status(file)
                 fields.append((str(file), status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns))
                 resolution_ns = _FINE_RESOLUTION_NS if status.st_ctime_ns % 10**9 else _COARSE_RESOLUTION_NS
                 is_settled &= now - status.st_ctime_ns >= resolution_ns
+        except OSError as error:  # A deleted file and an unreachable one have different states.
+            fields.append(error.errno)
     return SourceState(xxh3_128(msgspec.json.encode(fields)).hexdigest(), is_settled)
 
 
@@ -74,4 +77,4 @@ def compute_content_digest(path: Path) -> str:
 
 def describe_file(path: Path) -> SourceFile:
     fingerprint = read_state([path]).fingerprint
-    return SourceFile(str(path), compute_content_digest(path), fingerprint)
+    return SourceFile(str(path), compute_content_digest(path), fingerprint, str(find_mount_point(path.parent)))

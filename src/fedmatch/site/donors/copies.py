@@ -61,10 +61,13 @@ class _Candidate(NamedTuple):
 
 
 class Comparison(NamedTuple):
+    dataset_name: str
+    digest: str
     version: Registration | None
     """None for erased cells."""
+    feature_names: tuple[str, ...]
     hashes: CellHashes
-    """The source's cells, over the features of `stored`."""
+    """The source's cells, over `feature_names`."""
     stored: _StoredCells
     copies: list[Copy]
 
@@ -196,7 +199,7 @@ def iterate_comparisons(
                 Copy(index, name, digest, stored.donors[stored_index], count, is_exact, version is None)
                 for index, stored_index, count, is_exact in compare_hashes(cells, donor_indices, *stored[:2])
             ]
-            yield Comparison(version, cells, stored, copies)
+            yield Comparison(name, digest, version, features, cells, stored, copies)
 
 
 def compare_with_site(

@@ -9,9 +9,10 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.datasets.verified import DamagedDatasetError
-from fedmatch.site.donors.copies import Copy, iterate_comparisons
+from fedmatch.site.donors.copies import Comparison, Copy, iterate_comparisons
 from fedmatch.site.donors.hashes import hash_cells
 from fedmatch.site.donors.joins import Join, JoinedSource, join_version
+from fedmatch.site.donors.reduced_copies import compare_feature_checksums, compare_reduced_hashes
 from fedmatch.site.donors.registry import Registry
 from fedmatch.site.storage.catalog import Registration
 from fedmatch.site.storage.layout import SiteLayout
@@ -32,6 +33,17 @@ def _list_added_indices(donor_indices: Array, joined_rows: Array) -> set[int]:
     is_added = np.ones(len(donor_indices), bool)
     is_added[joined_rows[joined_rows >= 0]] = False
     return set(np.flatnonzero(np.bincount(donor_indices[is_added])).tolist())
+
+
+def _list_reduced_copies(erased: Comparison, cells: CellSource, source: JoinedSource) -> list[Copy]:
+    names = set(cells.feature_names)
+    missing_indices = [index for index, name in enumerate(erased.feature_names) if name not in names]
+    return [
+        Copy(index, erased.dataset_name, erased.digest, erased.stored.donors[0], count, False, True)
+        for index, count in compare_reduced_hashes(
+            erased.hashes, source.donor_indices, erased.stored.hashes, missing_indices
+        )
+    ]
 
 
 def find_overlap(
@@ -57,6 +69,7 @@ def find_overlap(
     ):
         overlap.copies += comparison.copies
         if (version := comparison.version) is None:
+            overlap.copies += () if comparison.copies else _list_reduced_copies(comparison, cells, source)
             continue
         try:
             join, rows = join_version(layout, source, version, comparison)
@@ -70,4 +83,7 @@ def find_overlap(
             overlap.repeated_batches[version.info.digest] = join.repeated_batches
             if version.info.digest == current_digest:
                 overlap.added_indices = _list_added_indices(source.donor_indices, rows)
+    found = {copy[:4] for copy in overlap.copies}
+    copies = compare_feature_checksums(registry, cells, source.donor_indices, workers)
+    overlap.copies += [copy for copy in copies if copy[:4] not in found]
     return overlap

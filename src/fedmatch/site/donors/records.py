@@ -116,6 +116,16 @@ class RegistryEntry(Tombstone, frozen=True):
     """The generation that the servers have reported, if the site has lost it."""
 
 
+class FeatureChecksums(msgspec.Struct, frozen=True):
+    """For some features, a short checksum of the values of one erased partition, whatever the order of its cells."""
+
+    dataset_name: str
+    digest: str
+    donor: str
+    cell_count: int
+    checksums: dict[str, int]
+
+
 class PersonWithdrawal(Tombstone, frozen=True):
     """The commit of a withdrawal. What it erases follows from the registry."""
 
@@ -124,6 +134,7 @@ class PersonWithdrawal(Tombstone, frozen=True):
     """One id of each person."""
     reported_keys: tuple[WithdrawalKey, ...] = ()
     """The keys from which a restored site has repeated it. They also apply to ids and datasets that it lacks so far."""
+    feature_checksums: tuple[FeatureChecksums, ...] = ()
 
 
 class ErasedCells(Tombstone, frozen=True):

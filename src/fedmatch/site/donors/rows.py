@@ -84,7 +84,7 @@ def read_row_donors(
     return indices, tuple(attribution.donors)
 
 
-def _read_donor_cells(layout: SiteLayout, attribution: Attribution, dataset: PreparedDataset, value: str) -> bytes:
+def read_donor_cells(layout: SiteLayout, attribution: Attribution, dataset: PreparedDataset, value: str) -> bytes:
     """Return the `ErasedCells.compressed_arrays` of the donor `value`."""
     index, rows, hashes = list(attribution.donors).index(value), [], [np.zeros(0, np.uint64)]
     for cells, donors in iterate_cell_donors(layout, attribution, dataset):
@@ -104,9 +104,7 @@ def record_erased_cells(layout: SiteLayout, dataset: PreparedDataset) -> None:
     tokens = {cells.token for cells in read_tombstones(layout, ErasedCells).values() if cells.digest == digest}
     for item in registry.dataset_withdrawals:
         if item.digest == digest and item.token not in tokens:
-            arrays = _read_donor_cells(
-                layout, registry.attributions[item.dataset_name, digest], dataset, item.donors[0]
-            )
+            arrays = read_donor_cells(layout, registry.attributions[item.dataset_name, digest], dataset, item.donors[0])
             write_tombstone(layout, ErasedCells(item.donors, item.dataset_name, digest, item.token, arrays))
             tokens.add(item.token)
 

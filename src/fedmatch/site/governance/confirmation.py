@@ -47,10 +47,10 @@ _OTHER_DIRECTORY = (
 )
 
 
-def confirm_withdrawals(layout: SiteLayout, *, may_publish: bool = False) -> None:
-    """Return once a write quorum holds the site's withdrawals, or raise `UnavailableError`."""
+def confirm_withdrawals(layout: SiteLayout, *, may_publish: bool = False, subject: str = "withdrawal") -> None:
+    """Return once a write quorum holds the site's withdrawals and corrections of ids, or raise `UnavailableError`."""
     if layout.config.servers:
-        _confirm_erasures(layout, "withdrawal", lambda: messages.Withdrawals(read_withdrawal_keys(layout)), may_publish)
+        _confirm_erasures(layout, subject, lambda: messages.Withdrawals(read_withdrawal_keys(layout)), may_publish)
 
 
 def confirm_removals(layout: SiteLayout, run_ids: Sequence[str] = (), *, may_publish: bool = False) -> None:

@@ -20,9 +20,10 @@ from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.donors.records import ErasedCells
 from fedmatch.site.donors.registry import list_withdrawals, read_registry
-from fedmatch.site.donors.rows import record_erased_cells
+from fedmatch.site.donors.rows import has_attributed_partitions, record_erased_cells
 from fedmatch.site.governance.audit import list_audited_erasures, write_erasure_entry
 from fedmatch.site.governance.removal import list_runs, select_dataset_runs
+from fedmatch.site.migration.partitions import list_misaligned_versions
 from fedmatch.site.migration.sheets import erase_withdrawn_rows
 from fedmatch.site.storage.catalog import (
     Registration,
@@ -231,17 +232,28 @@ def _redact_dataset(layout: SiteLayout, digest: str, report_progress: ReportProg
 def create_withdrawal_test(layout: SiteLayout) -> Callable[[Registration, Partition], bool]:
     """Return whether a withdrawal deletes a partition of a version.
 
-    A version that was imported without donors has one partition. The version that assigned them has its cells.
+    Partitions that have yet to follow a correction may hold other persons too, and lose the donor's cells when they do.
     """
-    donors: dict[tuple[str, str], set[str | None]] = {}
-    for item in read_registry(layout).dataset_withdrawals:
-        donors.setdefault((item.dataset_name, item.digest), {None}).update(item.donors)
-    return lambda version, partition: partition.donor in donors.get((version.info.name, version.info.digest), ())
+    registry, donors = read_registry(layout), dict[tuple[str, str], set[str | None]]()
+    for item in registry.dataset_withdrawals:
+        donors.setdefault((item.dataset_name, item.digest), set()).update(item.donors)
+
+    def is_withdrawn(version: Registration, partition: Partition) -> bool:
+        is_named = partition.donor in donors.get((version.info.name, version.info.digest), ())
+        return is_named and has_attributed_partitions(registry, version)
+
+    return is_withdrawn
 
 
 def _delete_withdrawn_partitions(layout: SiteLayout) -> None:
-    if read_registry(layout).dataset_withdrawals:
-        remove_partitions(layout, create_withdrawal_test(layout))
+    if not (keys := {(item.dataset_name, item.digest) for item in read_registry(layout).dataset_withdrawals}):
+        return
+    remove_partitions(layout, create_withdrawal_test(layout))
+    for info in (item.info for item in list_misaligned_versions(layout) if (item.info.name, item.info.digest) in keys):
+        raise UnavailableError(
+            f"the imported cells of dataset {info.name} ({info.digest[:12]}) are not yet divided among its corrected "
+            "donors; if the log shows that they cannot be, run `fedmatch site remove-dataset` for that version"
+        )
 
 
 def _delete_unregistered_partitions(layout: SiteLayout) -> None:
@@ -328,4 +340,5 @@ def count_pending_erasures(layout: SiteLayout) -> int:
     run_ids = RunStorage(layout).list_run_ids() & read_removed_runs(layout).keys()
     digests = list_removed_digests(layout) & list_stored_directories(layout).keys()
     digests.update(digest for digest in _list_withdrawn_digests(layout) if not is_redacted(layout, digest))
+    digests.update({item.info.digest for item in list_misaligned_versions(layout)} & {*_list_withdrawn_digests(layout)})
     return len(run_ids) + len(digests)

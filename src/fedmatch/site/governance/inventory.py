@@ -9,7 +9,7 @@ import msgspec
 from fedmatch.datasets.composition import LineageCount, compute_composition
 from fedmatch.datasets.prepared import FORMAT_VERSION
 from fedmatch.datasets.verified import DamagedDatasetError
-from fedmatch.errors import PolicyError
+from fedmatch.errors import FedmatchError, PolicyError
 from fedmatch.protocol.spec import Side
 from fedmatch.site.donors.registry import list_withdrawals, read_registry
 from fedmatch.site.governance.erasure import list_removed_digests
@@ -32,6 +32,7 @@ from fedmatch.site.storage.datasets import (
 )
 from fedmatch.site.storage.generations import is_superseded
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.source_check import check_source_is_imported, check_source_is_unchanged
 
 _State = Literal["published", "private", "withdrawn", "superseded", "unregistered"]
 
@@ -52,6 +53,8 @@ class DatasetStatus(msgspec.Struct, frozen=True):
     """The lineages of the catalog entry."""
     lineage_counts: list[LineageCount] = []
     """Unlike `cell_count`, these include the local cells."""
+    source_problem: str | None = None
+    """Why label transfers, filters and withdrawals are refused, with the remedy."""
 
 
 def _get_source_name(registration: Registration) -> str:
@@ -84,6 +87,16 @@ def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Polic
         policy.get_rules(info.name).check_dataset(dataset)
     except PolicyError as error:
         return f"it does not meet the floors: {error}; {command}"
+    return None
+
+
+def _find_source_problem(layout: SiteLayout, registration: Registration) -> str | None:
+    """Runs need no source, but label transfers, filters and withdrawals wait for an edited one."""
+    try:
+        check_source_is_imported(registration)
+        check_source_is_unchanged(layout, registration)
+    except FedmatchError as error:
+        return str(error)
     return None
 
 
@@ -158,6 +171,7 @@ def list_dataset_statuses(layout: SiteLayout, policy: Policy, *, verifies_conten
                     is_intact=damage is None,
                     lineages=info.lineages,
                     lineage_counts=counts,
+                    source_problem=_find_source_problem(layout, version) if is_current else None,
                 )
             )
     if list_stored_directories(layout).keys() - {status.digest for status in statuses}:

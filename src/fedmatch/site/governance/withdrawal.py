@@ -8,6 +8,7 @@ from fedmatch.errors import FedmatchError, InputError, NotFoundError
 from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.site.donors.records import (
     DonorId,
+    FeatureChecksums,
     PersonWithdrawal,
     RegistryEntry,
     describe_persons,
@@ -56,7 +57,7 @@ def find_dataset_person(layout: SiteLayout, name: str, value: str) -> DonorId:
     raise NotFoundError(f"dataset {name} has no cell of a donor {value!r}; `fedmatch site donors` lists the ids")
 
 
-def withdraw_person(layout: SiteLayout, person: DonorId) -> None:
+def withdraw_person(layout: SiteLayout, person: DonorId, feature_checksums: tuple[FeatureChecksums, ...] = ()) -> None:
     """Write the tombstone of `person`, unless it exists. From then on, no dataset with their cells is used."""
     if is_restored(layout):  # It may lack a reassignment or a link, of which it has not heard yet.
         repeat_withdrawals(
@@ -68,7 +69,7 @@ def withdraw_person(layout: SiteLayout, person: DonorId) -> None:
         if (registry := read_registry(layout)).is_outdated:
             raise InputError(OUTDATED_REGISTRY_MESSAGE)
         if not registry.has_withdrawn_person([person]):
-            write_tombstone(layout, PersonWithdrawal((person,)))
+            write_tombstone(layout, PersonWithdrawal((person,), feature_checksums=feature_checksums))
 
 
 def repeat_withdrawals(layout: SiteLayout, keys: Collection[WithdrawalKey]) -> None:
@@ -80,9 +81,15 @@ def repeat_withdrawals(layout: SiteLayout, keys: Collection[WithdrawalKey]) -> N
             write_tombstone(layout, RegistryEntry(registry.next_serial_number, required_generation=generation))
         if generation or registry.is_outdated:
             raise InputError(OUTDATED_REGISTRY_MESSAGE)
-        if keys:
-            ids = select_reported_ids(layout, keys, registry.ids) + resolve_old_keys(layout, registry, keys)
-            write_tombstone(layout, PersonWithdrawal(tuple(ids), tuple(keys)))
+        old_ids, unresolved_keys = resolve_old_keys(layout, registry, keys)
+        if resolved_keys := tuple(key for key in keys if key not in unresolved_keys):
+            ids = select_reported_ids(layout, keys, registry.ids) + old_ids
+            write_tombstone(layout, PersonWithdrawal(tuple(ids), resolved_keys))
+        if unresolved_keys:
+            raise InputError(
+                "a donor was withdrawn after the site's backup, from a dataset whose donors the site lacks; see "
+                "`fedmatch site confirm-withdrawals`"
+            )
 
 
 def accept_registry(layout: SiteLayout) -> None:

@@ -7,8 +7,10 @@ have found cells, but no proof of who they are, it stores a `Suspicion`. That ha
 """
 
 import shlex
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Container, Iterable
 from functools import lru_cache
+from itertools import permutations
 from pathlib import Path
 from typing import NamedTuple
 
@@ -56,10 +58,20 @@ def add_suspicions(layout: SiteLayout, suspicions: Iterable[Suspicion]) -> None:
         write_tombstone(layout, SuspicionChange(added))
 
 
+def _list_unlinked_ids(registry: Registry) -> list[Suspicion]:
+    """An import asks about an equal id, but nobody has answered that for two datasets of an earlier release."""
+    declared_ids, spellings = {key for entry in registry.entries for key in entry.new_ids}, defaultdict(list)
+    ids = (donor.id for item in registry.attributions.values() for donor in item.donors.values())
+    for item in (item for item in dict.fromkeys(ids) if item not in declared_ids):
+        spellings[item.normal_form].append(item)
+    return [Suspicion(*pair) for items in spellings.values() for pair in permutations(items, 2)]
+
+
 @lru_cache(maxsize=8)
 def _find_blocks(changes: tuple[SuspicionChange, ...], registry: Registry) -> list[_Block]:
     cleared = {item for change in changes for item in change.cleared}
-    suspicions = [item for change in changes for item in change.added if item not in cleared]
+    added = (*(item for change in changes for item in change.added), *_list_unlinked_ids(registry))
+    suspicions = [item for item in dict.fromkeys(added) if item not in cleared]
     blocks = []
     for item in (item for item in suspicions if registry.has_withdrawn_person([item.person])):
         if item.donor is None:
@@ -73,9 +85,9 @@ def _find_blocks(changes: tuple[SuspicionChange, ...], registry: Registry) -> li
 
 
 def _list_blocks(layout: SiteLayout) -> list[_Block]:
-    if not (changes := read_tombstones(layout, SuspicionChange)):
+    if not read_tombstones(layout, PersonWithdrawal):
         return []
-    return _find_blocks(tuple(changes.values()), read_registry(layout))
+    return _find_blocks(tuple(read_tombstones(layout, SuspicionChange).values()), read_registry(layout))
 
 
 def list_undecided_searches(layout: SiteLayout, digest: str) -> list[UndecidedSearch]:
@@ -109,12 +121,33 @@ def list_due_searches(layout: SiteLayout) -> dict[str, DeferredSearch]:
     }
 
 
-def _describe_remedy(layout: SiteLayout, name: str, reason: str) -> str:
+def _describe_remedy(layout: SiteLayout, name: str, reason: str, remedy: str = "") -> str:
+    remedy = remedy or "run `fedmatch site withdraw` for their id in it"
     return (
-        f"dataset {name} is not used, because it may hold a withdrawn donor: {reason}. If it does, run `fedmatch site "
-        "withdraw` for their id in it. Once it does not, state that with "
-        f"`fedmatch site donors clear {name} --directory {shlex.quote(str(layout.directory.absolute()))}`"
+        f"dataset {name} is not used, because it may hold a withdrawn donor: {reason}. If it does, {remedy}. Once it "
+        f"does not, state that with `fedmatch site donors clear {name} --directory "
+        f"{shlex.quote(str(layout.directory.absolute()))}`"
     )
+
+
+def _describe_suspicion(layout: SiteLayout, block: _Block) -> str:
+    name, person = block.dataset_name, block.suspicion.person
+    if block.value:
+        remedy = f"run `fedmatch site withdraw --dataset {name} --donor {shlex.quote(block.value)}`"
+        return _describe_remedy(layout, name, f"its donor {block.value!r} may be {person}", remedy)
+    remedy = (
+        f"run `fedmatch site donors assign {name} --donor-column COLUMN`; if that leaves this version, put its source "
+        f"back, or remove its runs and run `fedmatch site remove-dataset {block.digest}`"
+    )
+    return _describe_remedy(layout, name, f"its donors are unknown, and may include {person}", remedy)
+
+
+def describe_person_blocks(layout: SiteLayout, person: DonorId, digests: Container[str]) -> list[str]:
+    """Return why those of `digests` that may still hold the withdrawn `person` are not used, with the remedies."""
+    registry = read_registry(layout)
+    blocks = (block for block in _list_blocks(layout) if person in registry.find_persons([block.suspicion.person]))
+    distinct = {(block.dataset_name, block.value): block for block in blocks if block.digest in digests}
+    return [_describe_suspicion(layout, block) for block in distinct.values()]
 
 
 def describe_block(layout: SiteLayout, digest: str) -> str | None:
@@ -127,9 +160,7 @@ def describe_block(layout: SiteLayout, digest: str) -> str | None:
             "`fedmatch site donors assign` for it, which erases the donor's cells"
         )
     for block in (block for block in _list_blocks(layout) if block.digest == digest):
-        person = block.suspicion.person
-        reason = f"its donor {block.value!r} may be" if block.value else "its donors are unknown, and may include"
-        return _describe_remedy(layout, block.dataset_name, f"{reason} {person}")
+        return _describe_suspicion(layout, block)
     for search in list_undecided_searches(layout, digest):
         reason = f"{search.donor!r} withdrew from dataset {search.requested_dataset}, and {search.reason}"
         return _describe_remedy(layout, search.dataset_name, reason)

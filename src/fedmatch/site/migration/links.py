@@ -129,13 +129,16 @@ def list_copy_evidence(layout: SiteLayout, registry: Registry, findings: Finding
             yield Evidence(first, second, is_proof and copy in major_copies)
 
 
-def _describe_ids(version: Registration) -> tuple[str | None, frozenset[Path]] | None:
-    """Return the column and the files that the ids come from. A sample sheet can give one file other ids."""
+def _describe_ids(version: Registration) -> tuple[str, frozenset[tuple[Path, str]]] | None:
+    """Return the column and the files that the ids come from, if those still have the cells of `version`.
+
+    A path alone proves nothing, because it may have held another cohort. A sample sheet can give one file other ids.
+    """
     origin, column = version.list_origins()[0], version.options.donor_column
-    if origin.path is None or column is None:
+    files = [file for file in origin.files if file.path != origin.sheet_path]
+    if column is None or not (files and all(file.content_digest for file in files)):
         return None
-    paths = [sample.path for sample in origin.options.samples] or [""]
-    return column, frozenset(Path(origin.path, path).resolve() for path in paths)
+    return column, frozenset((Path(file.path).resolve(), file.content_digest) for file in files)
 
 
 def list_name_evidence(

@@ -16,6 +16,7 @@ from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.migration.blocks import list_due_searches
 from fedmatch.site.migration.checksums import add_dataset_checksums, add_new_copies, seal_audit_segments
 from fedmatch.site.migration.donors import may_gain_donors
+from fedmatch.site.migration.missed_cells import record_missed_cells, suspect_readmitted_donors
 from fedmatch.site.migration.partitions import align_versions, assign_versions
 from fedmatch.site.migration.sheets import remove_samples_from_datasets
 from fedmatch.site.migration.withdrawals import complete_deferred_searches, complete_requests, enter_old_withdrawals
@@ -59,8 +60,8 @@ def _import_version(layout: SiteLayout, version: Registration, thread_count: int
         import_version(layout, version, thread_count)
     except InputError as error:
         _LOGGER.warning(
-            "dataset %s (%s) has no stored cells, because its source cannot be imported: %s. It still exports and "
-            "accepts withdrawals. For releases and a successor, put the source back or repeat `fedmatch site prepare`",
+            "dataset %s (%s) has no stored cells, because its source cannot be imported: %s. It still exports. For "
+            "releases and a successor, put the source back or repeat `fedmatch site prepare`",
             version.info.name,
             version.info.digest[:12],
             error,
@@ -118,7 +119,9 @@ def migrate_site(layout: SiteLayout, named_values: Collection[str] = (), *, thre
             remove_samples_from_datasets(layout)
         is_changed = _migrate_persons(layout, imported_keys, named_values, thread_count)
         assign_versions(layout, thread_count, needs_column=True)
-        if align_versions(layout, thread_count) or is_changed:
+        suspect_readmitted_donors(layout)
+        is_changed |= align_versions(layout, thread_count)
+        if record_missed_cells(layout) or is_changed:
             with _log_failure("complete the erasures"):
                 complete_erasures(layout)
 

@@ -5,7 +5,6 @@ from collections.abc import Collection
 from contextlib import suppress
 
 from fedmatch.datasets.verified import DamagedDatasetError
-from fedmatch.errors import InputError
 from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.site.donors.records import Attribution, DonorId
 from fedmatch.site.donors.registry import Registry
@@ -29,10 +28,13 @@ def _resolve_tokens(attribution: Attribution, dataset_secret: bytes, keys: Colle
     return ids
 
 
-def resolve_old_keys(layout: SiteLayout, registry: Registry, keys: Collection[WithdrawalKey]) -> list[DonorId]:
+def resolve_old_keys(
+    layout: SiteLayout, registry: Registry, keys: Collection[WithdrawalKey]
+) -> tuple[list[DonorId], list[WithdrawalKey]]:
     """Return the ids that an earlier release has withdrawn with `keys`, which a restored site has lost.
 
-    Raise `InputError` if the site lacks a dataset of `keys` and none of them names a person, as no old one does.
+    Also return the keys whose person stays unknown: those of datasets that the site lacks, unless the servers hold keys
+    of persons, which a site stores for its earlier withdrawals too.
     """
     digests, ids = {key.dataset_digest for key in keys}, []
     unresolved_digests = digests - {PERSON_SCOPE, GENERATION_SCOPE}
@@ -42,9 +44,4 @@ def resolve_old_keys(layout: SiteLayout, registry: Registry, keys: Collection[Wi
             ids += _resolve_tokens(attribution, secret, keys)
             unresolved_digests.discard(attribution.digest)
     has_person_key = PERSON_SCOPE in digests.union(key.dataset_digest for key in registry.reported_keys)
-    if unresolved_digests and not ids and not has_person_key:
-        raise InputError(
-            "a donor was withdrawn after the site's backup, from a dataset whose donors the site lacks; see `fedmatch "
-            "site confirm-withdrawals`"
-        )
-    return ids
+    return ids, [key for key in keys if key.dataset_digest in unresolved_digests and not has_person_key]

@@ -31,7 +31,7 @@ from fedmatch.site.storage.shared_values import extract_shared_values, resolve_r
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, create_tombstone_store, read_tombstones
 from fedmatch.synthetic.sites import SyntheticSite
 
-CATALOG_FORMAT_VERSION = 4
+CATALOG_FORMAT_VERSION = 5
 Source = str | SyntheticSite
 """The absolute path of a source file, or the parameters that generate one."""
 ReportProgress = Callable[[str, float], None]
@@ -55,6 +55,8 @@ class Registration(msgspec.Struct, frozen=True):
     sheet_path: str | None = None
     generation: int = 0
     """Rises with each preparation that a restored site could not repeat by itself; see `generations.py`."""
+    is_detached: bool = False
+    """Only without a `manifest`: whether the steward has ended the comparison with `source`."""
 
     @property
     def key(self) -> RegistrationKey:

@@ -1,6 +1,9 @@
 """Compares a dataset's source files with those that were imported, so that no correction is ignored silently."""
 
-from contextlib import suppress
+import errno
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from itertools import compress
 from pathlib import Path
 
@@ -8,18 +11,41 @@ from msgspec.structs import replace
 
 from fedmatch.datasets.store.manifest import Batch, Manifest, Origin, SourceFile
 from fedmatch.datasets.store.source_files import compute_content_digest, read_state
-from fedmatch.errors import FedmatchError, InputError, convert_read_error
+from fedmatch.errors import InputError, convert_read_error
 from fedmatch.site.state import kinds
-from fedmatch.site.storage.catalog import Registration, find_registration, list_all_registrations
+from fedmatch.site.storage.catalog import Registration, find_registration, list_all_registrations, write_registration
 from fedmatch.site.storage.cells import edit_manifests
+from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.storage.files import create_directory, write_file
 
 
+def _exists(path: Path, mount_point: str = "/") -> bool:
+    """Return False only if `path` has been deleted or moved. Raise `OSError` if that cannot be known."""
+    try:
+        path.stat()
+    except (FileNotFoundError, NotADirectoryError):
+        if not os.path.ismount(mount_point):
+            raise OSError(errno.ENOENT, f"its volume {mount_point} is not mounted", str(path)) from None
+        return False
+    return True
+
+
 def _is_present(file: SourceFile) -> bool:
-    with suppress(PermissionError):
-        return Path(file.path).exists()
+    with suppress(OSError):
+        return _exists(Path(file.path))
     return False
+
+
+@contextmanager
+def _explain_read_error(name: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        remedy = (
+            f"make it readable for the site's user, or end the comparison with `fedmatch site detach-source {name}`"
+        )
+        raise convert_read_error(error, f"cannot compare the source with its import: {error}; {remedy}") from error
 
 
 def _has_imported_content(layout: SiteLayout, file: SourceFile) -> bool:
@@ -28,12 +54,8 @@ def _has_imported_content(layout: SiteLayout, file: SourceFile) -> bool:
     marker_path = layout.data_directory / kinds.VERIFIED_SOURCES.name / f"{file.content_digest}-{fingerprint}"
     if fingerprint and (fingerprint == file.metadata_digest or marker_path.exists()):
         return True
-    try:
-        if compute_content_digest(Path(file.path)) != file.content_digest:
-            return False
-    except OSError as error:
-        remedy = "make it readable, or end the comparison with `fedmatch site detach-source`"
-        raise convert_read_error(error, f"cannot compare the source with its import: {error}; {remedy}") from error
+    if compute_content_digest(Path(file.path)) != file.content_digest:
+        return False
     if fingerprint:
         with suppress(OSError):  # A read-only or full disk costs only another hash.
             create_directory(marker_path.parent)
@@ -42,14 +64,28 @@ def _has_imported_content(layout: SiteLayout, file: SourceFile) -> bool:
 
 
 def check_source_is_unchanged(layout: SiteLayout, version: Registration) -> None:
-    """Raise `InputError` if a source file or a sample sheet of `version` exists and has other bytes."""
-    for origin in version.list_origins():
-        for file in filter(_is_present, origin.files):
-            if not _has_imported_content(layout, file):
+    """Raise `InputError` if a source file or a sample sheet of `version` has other bytes, or cannot be reached."""
+    for file in (file for origin in version.list_origins() for file in origin.files):
+        with _explain_read_error(version.info.name):
+            if _exists(Path(file.path), file.mount_point) and not _has_imported_content(layout, file):
                 raise InputError(
                     f"{file.path} has changed since it was imported as dataset {version.info.name}. Repeat `fedmatch "
                     "site prepare`, without --add, to take over the edits, or keep the imported cells with "
                     f"`fedmatch site detach-source {version.info.name}`"
+                )
+
+
+def check_source_is_imported(version: Registration) -> None:
+    """Raise `InputError` if the source of an earlier release's dataset exists, but has not given its cells."""
+    name, origin = version.info.name, version.list_origins()[0]
+    if version.manifest is None and origin.path and not version.is_detached:
+        paths = [Path(origin.path, sample.path) for sample in origin.options.samples] or [Path(origin.path)]
+        with _explain_read_error(name):
+            if any(map(_exists, paths)):
+                raise InputError(
+                    f"{origin.path} has changed since an earlier release prepared it as dataset {name}, or could not "
+                    "be imported. Repeat `fedmatch site prepare` to take over the edits, or keep the prepared cells "
+                    f"and ids with `fedmatch site detach-source {name}`"
                 )
 
 
@@ -85,7 +121,7 @@ def select_needed_files(batch: Batch) -> Origin:
 
 
 def _is_reimportable(layout: SiteLayout, origin: Origin) -> bool:
-    with suppress(FedmatchError):
+    with suppress(OSError):
         return has_source(origin) and all(_has_imported_content(layout, file) for file in origin.files)
     return False
 
@@ -115,5 +151,7 @@ def detach_source(layout: SiteLayout, name: str) -> None:
             else manifest
         )
 
-    find_registration(layout, name)
+    if find_registration(layout, name).manifest is None:
+        with lock_datasets(layout):
+            write_registration(layout, replace(find_registration(layout, name), is_detached=True))
     edit_manifests(layout, detach_batches)
