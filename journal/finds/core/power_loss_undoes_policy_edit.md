@@ -15,7 +15,8 @@ them. The servers hold the number of a site's last policy edit, so that a site w
 4. The unlisted researcher's `run status` exits with 0, `run impute-genes` delivers the forbidden gene, and `check` exits with 0.
 
 On ext4 with its default options, the same follows an edit that overwrites the file in place (`--in-place`). There, an append
-leaves zeros at the end of the file, which forbids everything.
+leaves zeros at the end of the file, which forbids everything. On btrfs, a separate test of the file system also lost a rewrite
+with `>` or `cp`.
 
 **Cause.** `RestrictionTracker._compare_policy` (`site/daemon/restrictions.py`) flushes `policy-key.toml` and publishes the edit's
 number, but nothing flushes `policy.toml`. After the restart, the key is the newest one and the policy's digest differs from it,
