@@ -39,6 +39,22 @@ def test_removal_that_both_sites_refuse_is_not_shown_as_done(monkeypatch, is_ser
     simulate_scenario(execute_schedule, 1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only clocks order a removal and a revocation")
+def test_absent_site_repeats_a_removal_that_precedes_a_revocation_with_a_slow_clock(monkeypatch):
+    monkeypatch.setattr(environment, "_START_TIME", int(time.time()) + 3600.0)  # The CA has the real clock.
+
+    async def execute_schedule(scenario):
+        consortium, run_id = scenario.consortium, await scenario.submit_runs()
+        await scenario.call_client("wait_for_run", run_id)
+        scenario.kill_nodes(site := SITES[0])
+        await scenario.call_client("remove_run", run_id)
+        consortium.revoke_node("researcher", [*SITES, "server-1"])
+        await scenario.restart_nodes(site)
+        assert not (consortium.get_data_directory(site) / "results" / run_id).exists()
+
+    simulate_scenario(execute_schedule, 1)
+
+
 def test_revocation_at_one_site_reaches_every_node_and_a_client():
     async def execute_schedule(scenario):
         consortium = scenario.consortium
