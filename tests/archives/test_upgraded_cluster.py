@@ -63,7 +63,8 @@ def test_old_run_accepts_a_label_transfer(archive, client):
     run_id = archive.run_ids["succeeded"]
     policy_path = archive.get_node_directory("rna") / "policy.toml"
     policy = policy_path.read_text()
-    policy_path.write_text(policy.replace("min_metacell_donors = 1", "min_metacell_donors = 5"))
+    defaults = policy.partition("[dataset.")[0]  # The table is for a dataset of the other site.
+    policy_path.write_text(defaults.replace("min_metacell_donors = 1", "min_metacell_donors = 5"))
     client.transfer_labels(run_id, "label")
     policy_path.write_text(policy)
     assert load_result(archive.get_node_directory("protein"), run_id).obs["match_label"].notna().any()

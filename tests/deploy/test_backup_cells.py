@@ -131,3 +131,9 @@ def test_backup_lists_the_table_that_its_omitted_values_need(tmp_path, caplog):
     table_path.unlink()
     restore_backup(tmp_path / "site.zip", tmp_path / "restored")
     assert f"{table_path} is missing" in caplog.text
+
+
+def test_backup_has_the_cells_of_a_dataset_that_is_named_like_a_scratch_directory(tmp_path):
+    (site := Site(tmp_path)).prepare_cells("preparing-trial", create_cohort())
+    write_backup(site.layout.directory, tmp_path / "site.zip", includes_cells=True)
+    assert list_names_with_values(tmp_path / "site.zip") == {"preparing-trial"}

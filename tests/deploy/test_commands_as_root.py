@@ -70,6 +70,13 @@ def test_files_of_a_command_belong_to_the_service(site, command, lost_disk, exit
     assert (site.run_command(command).exit_code, site.list_foreign_paths()) == (exit_code, [])
 
 
+def test_check_names_a_policy_that_only_root_can_read(site):
+    assert "cannot read it" not in site.run_command("check").output
+    os.chown(path := site.directory / "policy.toml", 0, 0)
+    path.chmod(0o600)
+    assert f"chown {SERVICE_OWNER[0]} {path}" in site.run_command("check").output
+
+
 def test_service_can_delete_the_scratch_directory_of_a_killed_preparation(site, monkeypatch):
     foreign_directories, rename_path = [], Path.rename
 

@@ -5,7 +5,7 @@ import json
 import pytest
 
 import fedmatch
-from fedmatch.errors import PolicyError
+from fedmatch.errors import FedmatchError, PolicyError
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.writer import simulate_pair
@@ -95,3 +95,15 @@ def test_refused_filter_is_listed_with_its_reason_and_under_its_partner(cluster)
         status = client.wait_for_run(client.submit_run("protein", "rna", rna_where="absent=T").run_id)
     assert status.state == "refused"
     assert "column 'absent' cannot be used" in show_audit_log(cluster, "--partner", "protein", "--run", status.run_id)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a submit that a server refuses reaches no site")
+def test_submit_of_an_unlisted_researcher_has_an_entry(cluster):
+    client = fedmatch.Client(cluster.directory)
+    wait_until(lambda: all(site.datasets for site in client.get_overviews()[0].sites))
+    count = len(list_entries(cluster, "denial"))
+    with change_policy(cluster, "rna", researchers=("other",)):
+        wait_until(lambda: not all(site.datasets for site in client.get_overviews()[0].sites))
+        with pytest.raises(FedmatchError):
+            client.submit_run("protein", "rna")
+    assert len(list_entries(cluster, "denial")) > count

@@ -2,12 +2,14 @@
 
 import asyncio
 import shutil
-from datetime import timedelta
+from datetime import datetime, timedelta
+from types import SimpleNamespace
 
 import pytest
 
 from fedmatch.cli.certs import revoke_certificates
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.pki import authority
 from fedmatch.pki.authority import create_signing_request, install_bundle, install_crl, revoke_node, sign_request
 from fedmatch.pki.certificates import read_certificate
 from fedmatch.pki.credentials import load_credentials
@@ -77,6 +79,15 @@ def test_list_of_a_restored_authority_is_refused_until_it_has_the_lost_revocatio
     install_crl(consortium.server, restored / "crl.pem")
     with pytest.raises(InputError, match="lacks 1 revocation"):
         install_crl(consortium.server, consortium.authority / "crl.pem")
+
+
+@run_async
+async def test_list_of_an_authority_with_a_fast_clock_locks_no_other_node_out(consortium, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(authority, "datetime", SimpleNamespace(now=lambda zone: datetime.now(zone) + timedelta(days=3)))
+        install_revocation(consortium, "researcher-1", consortium.server)
+    async with consortium.listen():
+        await consortium.assert_serving()
 
 
 def test_revocation_that_adds_nothing_fails(consortium):

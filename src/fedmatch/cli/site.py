@@ -119,7 +119,7 @@ def prepare_file(
     if not (reassigns_donors and registry.is_outdated):  # Such a site catches up only after this command.
         check_site_is_current(layout)
     try:
-        policy = load_policy(layout.policy_path) if layout.policy_path.exists() else Policy()
+        policy = load_policy(layout.policy_path, name) if layout.policy_path.exists() else Policy()
     except PolicyError as error:
         raise PolicyError(f"{layout.policy_path} is invalid: {str(error.__cause__).replace('`$.', '`')}") from error
     rules = policy.get_rules(name)

@@ -77,9 +77,9 @@ def _list_files(root: Path) -> Iterator[str]:
             raise error
 
     for directory, subdirectories, names in os.walk(root, onerror=raise_unless_deleted, followlinks=True):
-        subdirectories[:] = sorted(
-            name for name in subdirectories if not name.startswith((SCRATCH_PREFIX, "lost+found"))
-        )
+        # Further down, a directory can have the name of a dataset.
+        prefixes = (SCRATCH_PREFIX, "lost+found") if Path(directory) == root else ("lost+found",)
+        subdirectories[:] = sorted(name for name in subdirectories if not name.startswith(prefixes))
         for name in sorted(names):
             if not name.startswith((".", LEDGER_FILE_NAME)):
                 yield Path(directory, name).relative_to(root).as_posix()

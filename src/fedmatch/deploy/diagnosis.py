@@ -1,9 +1,11 @@
 """Checks a node's configuration, certificate, policy and route to each server."""
 
 import os
+import pwd
+import stat
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import Future, wait
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -174,6 +176,28 @@ def _check_storage(directory: Path) -> str:
     return "writable"
 
 
+def _is_readable_by(path: Path, user_id: int, group_ids: Collection[int]) -> bool:
+    status = path.stat()
+    shift = 6 if status.st_uid == user_id else 3 if status.st_gid in group_ids else 0
+    return bool(status.st_mode >> shift & stat.S_IROTH)
+
+
+def _check_file_access(directory: Path) -> Iterator[Finding]:
+    """Root reads every file, so the other checks pass a configuration that the node's own user cannot read."""
+    owner = directory.stat()
+    if os.geteuid() or not owner.st_uid:
+        return
+    group_ids = [owner.st_gid]
+    with suppress(KeyError):  # A container need not have an entry for the user.
+        group_ids = os.getgrouplist((user := pwd.getpwuid(owner.st_uid)).pw_name, user.pw_gid)
+    for path in filter(Path.exists, sorted((*directory.glob("*.toml"), *directory.glob("*.pem")))):
+        if not _is_readable_by(path, owner.st_uid, group_ids):
+            detail = (
+                f"user {owner.st_uid}, who owns the node directory, cannot read it; run `chown {owner.st_uid} {path}`"
+            )
+            yield Finding(path.name, False, detail)
+
+
 def _check_mirror_location(directory: Path) -> Iterator[Finding]:
     layout = load_layout(directory)
     if layout.data_directory.stat().st_dev == layout.mirror_directory.stat().st_dev:
@@ -339,6 +363,7 @@ def _run_checks(directory: Path, awaited_sites: Sequence[str], timeout_seconds: 
     yield (certificate := _run_check("certificate", partial(_check_certificate, directory)))
     if not certificate.is_ok:
         return
+    yield from _check_file_access(directory)
     role = read_identity(directory).role
     if awaited_sites:
         yield _run_check("sites", partial(_wait_for_sites, directory, awaited_sites, timeout_seconds))

@@ -277,11 +277,11 @@ def _write_crl(
     directory: Path, ca_certificate: x509.Certificate, key: Ed25519PrivateKey, entries: list[x509.RevokedCertificate]
 ) -> None:
     # Entries are never removed, so their count is the CRL number. The list lasts as long as the CA because
-    # OpenSSL refuses every peer once a list has expired.
+    # OpenSSL refuses every peer while a list is expired or not yet valid.
     crl = (
         x509.CertificateRevocationListBuilder(revoked_certificates=entries)
         .issuer_name(ca_certificate.subject)
-        .last_update(datetime.now(UTC) - _CLOCK_SKEW)
+        .last_update(ca_certificate.not_valid_before_utc)
         .next_update(ca_certificate.not_valid_after_utc)
         .add_extension(x509.CRLNumber(len(entries)), critical=False)
         .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(key.public_key()), critical=False)

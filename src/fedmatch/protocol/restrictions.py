@@ -9,6 +9,8 @@ import msgspec
 from fedmatch.protocol.records import RUN_ID_LENGTH, Digest
 
 SUBJECT_LENGTH = 48
+MAX_RUN_REMOVAL_COUNT = 25_000
+"""A site publishes no further `RunRemoval`, because one message has them all. The runs' notices then stand alone."""
 _MAX_NUMBER = 2**63 - 1
 
 

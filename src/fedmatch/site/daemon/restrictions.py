@@ -12,6 +12,7 @@ import msgspec
 
 from fedmatch.errors import FedmatchError, PolicyError, is_transient_error
 from fedmatch.protocol.restrictions import (
+    MAX_RUN_REMOVAL_COUNT,
     SUBJECT_LENGTH,
     DirectoryStart,
     PolicyEdit,
@@ -132,8 +133,11 @@ class RestrictionTracker:
     def add_run_removals(self, run_ids: Iterable[str]) -> None:
         """Publish that the steward has removed these runs."""
         with self._lock:
-            self._run_removals.update(map(RunRemoval, run_ids))
-            self._collect_restrictions()
+            removals = self._run_removals.union(map(RunRemoval, run_ids))
+            reported = (item for item in self._reported if isinstance(item, RunRemoval))
+            if len(removals.union(reported)) <= MAX_RUN_REMOVAL_COUNT:
+                self._run_removals = removals
+                self._collect_restrictions()
 
     def skip_backoff(self) -> None:
         """Let the next pass replace the key of another directory, whose process no longer serves."""

@@ -9,9 +9,11 @@ from contextlib import suppress
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.signatures import read_identity
-from fedmatch.protocol import messages
+from fedmatch.protocol import api, messages
 from fedmatch.protocol.placement import get_site_key
+from fedmatch.protocol.records import RunRecord, SiteNotice
 from fedmatch.protocol.restrictions import (
+    MAX_RUN_REMOVAL_COUNT,
     RunRemoval,
     merge_restrictions,
 )
@@ -33,6 +35,7 @@ from fedmatch.site.state.identity import (
 )
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record
+from fedmatch.site.storage.tombstones import read_removed_runs
 from fedmatch.storage.continuity import has_valid_ctime_marker
 from fedmatch.storage.files import is_locked, is_serving
 from fedmatch.transport.servers import ServerPool
@@ -60,12 +63,22 @@ def confirm_removals(layout: SiteLayout, run_ids: Sequence[str] = (), *, may_pub
         site = read_identity(layout.directory).name
         records = {run_id: read_site_record(layout, run_id) for run_id in run_ids}
         runs = [RunRemoval(key) for key, record in records.items() if not record or record.needs_removal_key(site)]
+        if runs and len(read_removed_runs(layout)) > MAX_RUN_REMOVAL_COUNT:
+            runs = [item for item in runs if not _is_removal_recorded(layout, site, item.subject)]
         return messages.Withdrawals(restrictions=merge_restrictions((*runs, *read_dataset_removals(layout))))
 
     if layout.config.servers:
         if may_publish and not is_serving(layout.directory):
             _check_directory_is_the_site(layout)
         _confirm_erasures(layout, "removal", create_message, may_publish)
+
+
+def _is_removal_recorded(layout: SiteLayout, site: str, run_id: str) -> bool:
+    """Return whether a write quorum has the site's notice of removal in the run's record."""
+    servers = ServerPool(layout.directory)
+    copies = servers.broadcast_to_holders(run_id, api.GetRecord(run_id), RunRecord, messages.RECORD_PATH)
+    names = {name for name, record in copies.items() if SiteNotice(run_id, site, "removed") in record.notices}
+    return _is_quorum(servers, run_id, names)
 
 
 def _confirm_erasures(

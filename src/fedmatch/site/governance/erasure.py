@@ -30,9 +30,11 @@ from fedmatch.site.storage.catalog import (
     ReportProgress,
     delete_registration,
     list_all_registrations,
+    list_outdated_registrations,
     list_registrations,
     list_removed_keys,
     list_removed_registration_names,
+    write_registration,
 )
 from fedmatch.site.storage.cells import create_cell_store, delete_unreferenced_cells, remove_partitions
 from fedmatch.site.storage.columns import ColumnStore, create_column_store
@@ -107,14 +109,23 @@ def _delete_removed_datasets(layout: SiteLayout) -> None:
                 delete_path(directory)
 
 
+def _rewrite_catalog(layout: SiteLayout) -> None:
+    """A manifest has the sample sheet's rows."""
+    if (list_removed_keys(layout) or list_withdrawals(layout)) and list_outdated_registrations(layout):
+        with lock_datasets(layout):
+            for registration in list_outdated_registrations(layout):
+                write_registration(layout, registration)
+
+
 def _delete_sharing_records(layout: SiteLayout) -> None:
     """Release 0.2.0 kept hashes of every prepared cell, also of withdrawn donors."""
     for root in (layout.directory, layout.mirror_directory):
         for path in (root / "sharing").glob("*"):
             if _SHARING_RECORD_NAME.match(path.name):
                 delete_path(path)
-        with suppress(OSError):  # It is absent, or holds files of another program.
-            (root / "sharing").rmdir()
+        if (root / "sharing").exists():  # On a frozen volume, even a failing deletion blocks.
+            with suppress(OSError):  # It holds files of another program.
+                (root / "sharing").rmdir()
 
 
 class ResultRedactor:
@@ -318,6 +329,7 @@ def complete_erasures(layout: SiteLayout, report_progress: ReportProgress = lamb
             for digest in _list_withdrawn_digests(layout)
         ),
         erase_withdrawn_rows,
+        _rewrite_catalog,
         _audit_erasures,
         check_link_targets,
         SiteLayout.check_former_directories,

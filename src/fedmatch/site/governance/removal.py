@@ -60,7 +60,7 @@ def _create_removal(layout: SiteLayout, name: str) -> DatasetRemoval:
         return DatasetRemoval(tuple(item.key for item in versions), max(item.generation for item in versions) + 1)
     if name in list_stored_directories(layout):
         return DatasetRemoval((RegistrationKey(name, name, 0.0),))
-    if any(key.name == name for key in list_removed_keys(layout)):
+    if any(name in (key.name, key.digest) for key in list_removed_keys(layout)):
         return DatasetRemoval(())  # A repetition, which completes an interrupted removal.
     return DatasetRemoval((find_registration(layout, name).key,))
 

@@ -217,6 +217,17 @@ def list_removed_registration_names(layout: SiteLayout) -> list[str]:
     return [item.info.name for item in registrations if item and not _apply_removals(item, removals)]
 
 
+def list_outdated_registrations(layout: SiteLayout) -> list[Registration]:
+    """Return the registrations of which a copy has erased entries: it lists a removed version, or missed a write."""
+    store, registrations = create_catalog_store(layout), []
+    for registration in list_registrations(layout):
+        name = get_registration_path(layout, registration.info.name).name
+        has_other_copy = any(path.exists() for path in store.verify_file(name).damaged_paths)
+        if has_other_copy or _read_registration(store, name) != registration:
+            registrations.append(registration)
+    return registrations
+
+
 def delete_registration(layout: SiteLayout, name: str) -> None:
     """Call it with `lock_datasets` held."""
     create_catalog_store(layout).delete_file(get_registration_path(layout, name).name)
