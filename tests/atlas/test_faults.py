@@ -10,6 +10,7 @@ import fedmatch
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.atlas_export import load_atlas
 from fedmatch.site.governance.audit import read_audit_entries
+from fedmatch.site.state.kinds import ALIGNMENTS
 from fedmatch.site.storage.layout import load_layout
 from tests.atlas.consortium import (
     TIMEOUT_SECONDS,
@@ -125,15 +126,30 @@ def test_absent_sites_pause_only_their_runs_and_restore_what_all_servers_lost(
 def test_site_regains_its_part_its_labels_and_its_alignment(cluster, client, expected_exports, tmp_path):
     kill_nodes(cluster, "protein-1")
     layout = load_layout(get_directory(cluster, "protein-1"))
+    for root in ALIGNMENTS.get_roots(layout):
+        shutil.rmtree(root)
     for root in (layout.data_directory, layout.mirror_directory):
         shutil.rmtree(root / "atlases")
-        shutil.rmtree(root / "alignments")
         for run in client.get_atlas_status("undisturbed").runs:
             shutil.rmtree(root / "releases" / run.run_id, ignore_errors=True)
     restart_nodes(cluster)
     wait_until(lambda: any(layout.mirror_directory.glob("atlases/*.undisturbed.*")))
     wait_until(lambda: is_exportable(cluster, "undisturbed"), TIMEOUT_SECONDS)
     assert read_exports(cluster, "undisturbed", tmp_path) == expected_exports
+
+
+def test_alignments_of_all_versions_survive_both_disks_without_another_site(cluster, client):
+    client.submit_atlas("kept", "label", datasets=["protein-1", "rna-1"])
+    complete_atlas(client, "kept")
+    client.update_atlas("kept", add="rna-2")
+    complete_atlas(client, "kept")
+    layout = load_layout(get_directory(cluster, "rna-1"))
+    expected = [load_atlas(layout.directory, "kept", version).obsm["X_atlas"].tobytes() for version in (1, 2)]
+    kill_nodes(cluster, "rna-1", "rna-2")
+    for root in (layout.data_directory, layout.mirror_directory):
+        for path in root.glob("alignments/*.kept.*"):
+            path.unlink()
+    assert [load_atlas(layout.directory, "kept", version).obsm["X_atlas"].tobytes() for version in (1, 2)] == expected
 
 
 def test_site_regains_the_alignment_of_an_update_whose_reference_it_has_lost(cluster, client):
@@ -144,8 +160,8 @@ def test_site_regains_the_alignment_of_an_update_whose_reference_it_has_lost(clu
     layout = load_layout(get_directory(cluster, "rna-1"))
     expected = load_atlas(layout.directory, "rotated")
     kill_nodes(cluster, "rna-1", *SERVERS)  # A server keeps an alignment in memory for a minute.
-    for root in (layout.data_directory, layout.mirror_directory):
-        for path in root.glob("alignments/*.rotated.*"):
+    for root in ALIGNMENTS.get_roots(layout):
+        for path in root.glob("*.rotated.*"):
             path.unlink()
     restart_nodes(cluster)
     wait_until(lambda: any(layout.mirror_directory.glob("alignments/*.rotated.000002.*")), TIMEOUT_SECONDS)

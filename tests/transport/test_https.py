@@ -72,6 +72,20 @@ async def test_server_stops_waiting_for_a_body(consortium, monkeypatch):
         writer.close()
 
 
+@run_async
+async def test_client_that_disconnects_during_its_request_causes_no_traceback(consortium, caplog):
+    async with consortium.listen():
+        context = create_client_context(consortium.researcher)
+        _, writer = await asyncio.open_connection("127.0.0.1", consortium.port, ssl=context)
+        writer.write(b"POST /post HTTP/1.1\r\nHost: server\r\nContent-Length: 2\r\n\r\n1")
+        while not consortium.request_count:
+            await asyncio.sleep(0.01)
+        writer.close()
+        await writer.wait_closed()
+        assert (await consortium.post())[0] == 200
+    assert not [record for record in caplog.records if record.exc_info]
+
+
 @pytest.mark.filterwarnings("ignore:.*fork")
 @run_async
 async def test_forked_process_opens_its_own_connection(consortium):

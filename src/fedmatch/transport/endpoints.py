@@ -149,6 +149,8 @@ async def read_body(request: web.Request) -> bytes:
             return await request.read()
     except TimeoutError:
         raise web.HTTPServiceUnavailable(text="the body of the request has not arrived in time") from None
+    except ConnectionError:  # Nobody receives this reply, but aiohttp would log any other exception.
+        raise web.HTTPServiceUnavailable(text="the sender has closed the connection") from None
 
 
 async def accept(request: web.Request, options: LinkOptions, *roles: Role) -> AcceptedConnection:

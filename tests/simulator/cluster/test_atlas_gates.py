@@ -9,7 +9,7 @@ from functools import partial
 import pytest
 
 from fedmatch.deploy.nodes import get_node_directory
-from fedmatch.errors import InputError, UnavailableError
+from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.pki.authority import issue_node
 from fedmatch.protocol import messages
 from fedmatch.protocol.atlas import get_researcher_key
@@ -19,6 +19,7 @@ from fedmatch.server.atlases.table import AtlasTable
 from fedmatch.site.governance.export_gate import ExportGate
 from fedmatch.site.storage.atlases import create_alignment_store
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.results import expand_site_run_id
 from fedmatch.transport.servers import ServerPool
 from tests.simulator.cluster import atlases
 from tests.simulator.cluster.atlases import simulate_without_shards
@@ -253,6 +254,20 @@ def test_run_that_only_the_servers_hold_is_not_called_unknown(is_known):
         scenario.consortium.replace_disk(SITE)
         with pytest.raises(UnavailableError, match="has yet to copy run") if is_known else nullcontext():
             await check_run(scenario, run_id if is_known else "0" * len(run_id))
+
+    simulate_scenario(execute_schedule)
+
+
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+def test_prefix_is_unknown_only_at_a_site_that_has_caught_up(is_disk_lost):
+    async def execute_schedule(scenario):
+        await scenario.submit_runs()
+        scenario.kill_nodes(SITE)
+        if is_disk_lost:
+            scenario.consortium.replace_disk(SITE)
+        for text in ("0" * 8, "first-run"):
+            with pytest.raises(UnavailableError if is_disk_lost else (InputError, NotFoundError)):
+                expand_site_run_id(get_layout(scenario), text)
 
     simulate_scenario(execute_schedule)
 

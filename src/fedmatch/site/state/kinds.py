@@ -60,7 +60,8 @@ RECORDS = StoredKind("records", ("mirror",), "site", CONTENT_VERSION, "never", T
 """The ledger has the other copy."""
 AUDIT = StoredKind("audit", _BOTH, "site", 1, "never", True, "*.jsonl", "audit segments")
 ATLASES = StoredKind("atlases", _BOTH, "site", CONTENT_VERSION, "atlas", True, "[0-9a-z]*")
-ALIGNMENTS = StoredKind("alignments", _BOTH, "site", CONTENT_VERSION, "atlas", True, "[0-9a-z]*")
+ALIGNMENTS = StoredKind("alignments", _ALL, "site", CONTENT_VERSION, "atlas", True, "[0-9a-z]*")
+"""The third copy survives the loss of both disks. After an update or a withdrawal, no node could compute it again."""
 RELEASES = StoredKind("releases", _BOTH, "site", CONTENT_VERSION, "run", True, "[0-9a-f]*/[0-9a-f]*")
 RESULTS = StoredKind("results", _BOTH, "site", CONTENT_VERSION, "run", True)
 SELECTIONS = StoredKind("selections", _ALL, "site", CONTENT_VERSION, "run", True)

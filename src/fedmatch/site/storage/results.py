@@ -17,13 +17,23 @@ from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
 from fedmatch.site.storage.records import list_site_records, list_site_run_ids, read_site_record
 from fedmatch.site.storage.replays import create_loss_error, find_replay_obstacle
 from fedmatch.site.storage.runs import RunStorage
+from fedmatch.storage.continuity import has_valid_ctime_marker
 
 
 def expand_site_run_id(layout: SiteLayout, prefix: str) -> str:
-    def list_named_run_ids() -> list[str]:
-        return [record.run_id for record in list_site_records(layout) if record.request.name == prefix]
+    def check_found(run_ids: list[str]) -> list[str]:
+        if not run_ids and layout.config.servers and not has_valid_ctime_marker(layout.data_directory):
+            raise UnavailableError(
+                f"run {prefix} is unknown at this site, which has yet to copy the runs from all its servers; run "
+                "`fedmatch site serve`, or pass the full run id"
+            )
+        return run_ids
 
-    return expand_run_id(prefix, lambda: list_site_run_ids(layout), list_named_run_ids)
+    return expand_run_id(
+        prefix,
+        lambda: check_found([run_id for run_id in list_site_run_ids(layout) if run_id.startswith(prefix)]),
+        lambda: check_found([record.run_id for record in list_site_records(layout) if record.request.name == prefix]),
+    )
 
 
 def read_record(layout: SiteLayout, run_id: str) -> RunRecord:
