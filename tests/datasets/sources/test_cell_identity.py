@@ -11,6 +11,7 @@ from anndata.io import write_elem
 from msgspec.structs import replace
 from scipy.sparse import csr_matrix
 
+from fedmatch.datasets.sources.samples import collect_samples
 from fedmatch.errors import InputError
 from tests.datasets.sources.reading import open_files, read_contents, read_dense
 from tests.datasets.sources.test_fcs import write_segments
@@ -50,6 +51,17 @@ def test_numbered_repetitions_cause_a_warning(tmp_path):
     with open_files([write_table(tmp_path, pd.DataFrame({"ID": PATIENTS}), draw_intensities(MARKERS))]) as source:
         assert source.read_cell_names()[3].as_py() == "P1-1"
         assert any("same name" in warning for warning in source.warnings)
+
+
+def test_sheet_of_another_batch_does_not_annotate_files_of_the_same_name(tmp_path):
+    for name in "ab":
+        (tmp_path / name).mkdir()
+        write_table(tmp_path / name, draw_intensities(MARKERS))
+    (tmp_path / "link").symlink_to(tmp_path / "a")
+    (sheet_path := tmp_path / "a/samples.csv").write_text("file,donor\ncells.csv,P1\n")
+    with pytest.raises(InputError, match=r"no row for .*b/cells\.csv"):
+        collect_samples([tmp_path / "b/cells.csv"], sheet_path)
+    assert collect_samples([tmp_path / "link/cells.csv"], sheet_path)[1][0].annotations == {"donor": "P1"}
 
 
 def write_filtered_parquet(path):

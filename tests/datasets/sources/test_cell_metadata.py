@@ -194,3 +194,9 @@ def test_coordinates_of_the_table_replace_those_of_the_source(tmp_path):
     pd.DataFrame({"x": IDS, "y": -IDS}).to_csv(tmp_path / "metadata.csv")
     coordinates = read_contents(path, cell_metadata=str(tmp_path / "metadata.csv"))["coordinates"]
     assert coordinates == np.column_stack([IDS, -IDS]).tolist()
+
+
+def test_round_ids_that_r_writes_with_an_exponent_are_joined(tmp_path):
+    keys = [{100_000: "1e+05", 12_000_000: "1.2e+07"}.get(number, str(number)) for number in 100_000 * IDS]
+    metadata = pd.DataFrame({"donor": DONORS}, pd.Index(keys, name="CellID"))
+    assert read_donors(tmp_path, {"CellID": 100_000 * IDS}, metadata) == DONORS

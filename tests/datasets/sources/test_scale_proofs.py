@@ -91,3 +91,8 @@ def test_logarithms_with_one_total_are_not_read_as_linear(tmp_path):
 def test_inspection_names_the_commands_that_take_the_scale(tmp_path):
     inspection, _ = inspect_source(write_h5ad(tmp_path, create_cells(LOGARITHMS, False)), "protein", SourceOptions())
     assert "--value-scale log to `site prepare`, or --protein-scale log to `match`" in inspection.warnings[0]
+
+
+@pytest.mark.xfail(strict=True, reason="any large positive values can be a linear measurement")
+def test_square_roots_are_not_read_as_linear(tmp_path):
+    assert read_scale([write_h5ad(tmp_path, create_cells(np.sqrt(100 * INTENSITIES), False))]) != "intensities"

@@ -50,9 +50,11 @@ class Key(NamedTuple):
         return next(iter(counts.field("values").filter(pc.greater(counts.field("counts"), 1))[:1].to_pylist()), None)
 
 
-def _remove_zero_fraction(values: pa.Array) -> pa.Array:
-    """pandas converts integers to floats for one missing value, or for a row of mixed types."""
-    return pc.replace_substring_regex(values, r"^(\d+)\.0$", r"\1")
+def _restore_integers(values: pa.Array) -> pa.Array:
+    """pandas writes 1 as 1.0 in a column with a missing value, and R writes 100000 as 1e+05."""
+    is_float = pc.match_substring_regex(values, r"^(\d{1,15}\.0|\de\+0\d|\d\.\de\+0[1-9])$")
+    integers = pc.if_else(is_float, values, None).cast(pa.float64()).cast(pa.int64()).cast(pa.string())
+    return pc.coalesce(integers, values)
 
 
 class CellMetadata:
@@ -72,7 +74,7 @@ class CellMetadata:
     def _read_key(self, *indices: int) -> Key:
         columns, names = [self._table.read_all_rows(index, pa.string()) for index in indices], self._cell_names.values
         if any(self._table.columns[index].content in ("numbers", "index") for index in indices):
-            columns, names = list(map(_remove_zero_fraction, columns)), _remove_zero_fraction(names)
+            columns, names = list(map(_restore_integers, columns)), _restore_integers(names)
         values = pc.binary_join_element_wise(*columns, "_")
         return Key(indices, values, pc.index_in(names, values))
 

@@ -67,17 +67,19 @@ def _read_rows(sheet_path: Path) -> Iterator[_Row]:
         yield _Row(line_number, name, make_absolute(sheet_path.parent / name), record)
 
 
-def _match_paths(row: _Row, paths: Sequence[Path]) -> list[Path]:
+def _match_paths(row: _Row, paths: Sequence[Path], is_repeated: bool) -> list[Path]:
+    """A row that denotes an existing file describes no other file of that name, such as another batch's."""
     if row.path in paths or not paths:
         return [row.path]
-    return [path for path in paths if path.as_posix().endswith(f"/{row.name}")]
+    matches = [path for path in paths if path.as_posix().endswith(f"/{row.name}")]
+    return [path for path in matches if is_repeated or not row.path.exists() or path.resolve() == row.path.resolve()]
 
 
-def _read_sample_sheet(sheet_path: Path, paths: Sequence[Path]) -> dict[Path, dict[str, str]]:
+def _read_sample_sheet(sheet_path: Path, paths: Sequence[Path], is_repeated: bool) -> dict[Path, dict[str, str]]:
     """Return the annotations of the listed `paths`, or of every file in the sheet if there are no `paths`."""
     rows: dict[Path, dict[str, str]] = {}
     for row in _read_rows(sheet_path):
-        location, matches = f"{sheet_path}, line {row.line_number}", _match_paths(row, paths)
+        location, matches = f"{sheet_path}, line {row.line_number}", _match_paths(row, paths, is_repeated)
         if not row.name:
             raise InputError(f"{location}: the {_FILE_COLUMN} field is empty")
         if len(matches) > 1 or not rows.keys().isdisjoint(matches):
@@ -87,16 +89,22 @@ def _read_sample_sheet(sheet_path: Path, paths: Sequence[Path]) -> dict[Path, di
 
 
 def collect_samples(
-    paths: Sequence[Path], sheet_path: Path | None = None, name_pattern: str | None = None
+    paths: Sequence[Path], sheet_path: Path | None = None, name_pattern: str | None = None, *, is_repeated: bool = False
 ) -> tuple[Path, tuple[Sample, ...]]:
-    """Return the absolute path of the source that `paths` form, and its `SourceOptions.samples`."""
+    """Return the absolute path of the source that `paths` form, and its `SourceOptions.samples`.
+
+    `is_repeated` states that an earlier import has already applied the sheet to `paths`.
+    """
     if len(paths) == 1 and sheet_path is None and name_pattern is None:
         return make_absolute(paths[0]), ()
     # Symbolic links keep their own names. Sorting makes the dataset independent of the shell's locale.
     paths = sorted(map(make_absolute, paths))
-    annotations = _read_sample_sheet(sheet_path, paths) if sheet_path else {path: {} for path in paths}
+    annotations = _read_sample_sheet(sheet_path, paths, is_repeated) if sheet_path else {path: {} for path in paths}
     if missing := [path for path in paths if path not in annotations]:
-        raise InputError(f"{sheet_path} has no row for {missing[0]} ({len(missing)} files are missing in all)")
+        raise InputError(
+            f"{sheet_path} has no row for {missing[0]} ({len(missing)} files are missing in all); "
+            "its paths are relative to itself"
+        )
     paths = paths or sorted(annotations)
     if not paths:
         raise InputError("no file was given; pass FILE, or --samples with a sheet that lists the files")

@@ -67,7 +67,7 @@ def _has_edited_sheet(batch: Batch) -> bool:
         return False
     stored = {Path(origin.path or "", item.path): item for item in origin.options.samples if item.path in paths}
     with suppress(InputError):
-        directory, samples = collect_samples(list(stored), Path(origin.sheet_path))
+        directory, samples = collect_samples(list(stored), Path(origin.sheet_path), is_repeated=True)
         return any(item.annotations.items() - stored[directory / item.path].annotations.items() for item in samples)
     return True
 
