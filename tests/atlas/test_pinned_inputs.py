@@ -3,12 +3,14 @@
 import anndata
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import fedmatch
 from fedmatch.errors import InputError
 from fedmatch.site.atlas_export import load_atlas
 from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.export import load_result
+from fedmatch.site.storage.atlases import create_alignment_store
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.writer import write_site
@@ -44,6 +46,22 @@ def test_update_of_a_paused_atlas_keeps_its_exported_axes(cluster, client):
     second = load_atlas(directory, "axes")
     assert second.uns["atlas"]["axis_shift"] < 0.5
     assert np.linalg.norm(first.obsm["X_atlas"] - second.obsm["X_atlas"], axis=1).mean() < 0.5
+
+
+def test_export_warns_of_an_inconclusive_run_of_other_datasets(cluster, client):
+    pair, directory = ["protein-1", "rna-1"], get_directory(cluster, "rna-1")
+    links = [(link.protein, link.genes[0]) for link in client.plan_run(*pair).links.links]
+    wrong_links = [(marker, gene) for (marker, _), (_, gene) in zip(links, reversed(links), strict=True)]
+    options = {"datasets": pair, "labels_from": "protein", "accept_conflicting_links": True}
+    client.submit_atlas("doubtful", "label", links=wrong_links[:8], accept_inconclusive=True, **options)
+    complete_atlas(client, "doubtful")
+    client.update_atlas("doubtful", links=links)
+    complete_atlas(client, "doubtful")
+    store = create_alignment_store(load_layout(directory))
+    first, second = map(store.read_file, keys := store.list_names("*.doubtful.*"))
+    assert first.has_inconclusive_run and "warning" not in load_atlas(directory, "doubtful").uns["atlas"]
+    store.write_file(keys[1], replace(second, has_inconclusive_run=True))  # As from a third dataset's summary.
+    assert "run of other datasets that is inconclusive" in load_atlas(directory, "doubtful").uns["atlas"]["warning"]
 
 
 def test_version_has_the_labels_of_one_import(cluster, client, tmp_path):

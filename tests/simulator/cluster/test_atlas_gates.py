@@ -16,6 +16,7 @@ from fedmatch.protocol.atlas import get_researcher_key
 from fedmatch.protocol.placement import Placement, get_site_key
 from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.server.atlases.table import AtlasTable
+from fedmatch.site.governance import confirmation
 from fedmatch.site.governance.export_gate import ExportGate
 from fedmatch.site.storage.atlases import create_alignment_store
 from fedmatch.site.storage.layout import load_layout
@@ -221,6 +222,24 @@ def test_withdrawal_of_a_stopped_site_shows_in_the_status_and_in_the_exports_tha
         assert (await read_atlas(scenario, site=SITES[1])).has_withdrawal == has_embedding
 
     simulate_without_shards(execute_schedule, 3)
+
+
+def test_published_withdrawal_reaches_the_servers_that_are_no_holders(monkeypatch):
+    keys = frozenset([WithdrawalKey("a" * 64, "b" * 64)])
+
+    def read_keys(layout):
+        servers, request = ServerPool(layout.directory), messages.Withdrawals()
+        replies, _ = servers.broadcast_request(servers.names, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
+        return [reply.keys for reply in replies.values()]
+
+    async def execute_schedule(scenario):
+        scenario.kill_nodes(SITE)
+        monkeypatch.setattr(confirmation, "read_withdrawal_keys", lambda _: keys)
+        publish = partial(confirmation.confirm_withdrawals, may_publish=True)
+        await scenario.consortium.start_steward(SITE, publish, get_layout(scenario))
+        assert await scenario.consortium.start_steward(SITE, read_keys, get_layout(scenario)) == [keys] * 5
+
+    simulate_scenario(execute_schedule, 5)
 
 
 @pytest.mark.parametrize("erasure", ["withdrawal", "removal"])

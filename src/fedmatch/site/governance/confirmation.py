@@ -92,6 +92,9 @@ def _confirm_erasures(
             check_control_message(request := expected)
         replies = servers.broadcast_to_holders(key, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
         if _is_quorum(servers, key, {name for name, reply in replies.items() if _includes(reply, expected)}):
+            if request.keys:  # As from a serving site, every server gets them, for its catalog and its atlases.
+                others = set(servers.names).difference(servers.members.placement.get_holders(key))
+                servers.broadcast_request(others, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
             return
         if not (has_process and _is_quorum(servers, key, replies.keys())) or time.monotonic() > deadline:
             break
