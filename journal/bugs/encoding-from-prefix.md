@@ -12,4 +12,5 @@ remedies.
 
 **Tests.** The first three tests of `tests/datasets/sources/test_input_errors.py`.
 
-**Cost.** One more pass over each text file, which is mostly its decompression.
+**Cost.** One more pass over each text file. For a table of 142 MB, it adds 0.03 s of CPU time to the 2.1 s of opening it, and
+0.76 s to 2.6 s if the file is gzipped (one measurement each).

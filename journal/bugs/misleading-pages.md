@@ -11,9 +11,9 @@ labels are released.
 
 **Fix.** The captions say what is computed. The composition has rows for the unlabelled and the dropped share, and names the
 local cells beside it; their number stays at the site. The dashboard also reads the researcher's atlases, and warns before it
-cancels one of their runs or repeats a run's name.
+cancels one of their runs or repeats a run's name. Long labels wrap in the atlas's tables.
 
-**Tests.** The last two tests of `tests/atlas/test_report.py`, and `test_run_whose_labels_an_atlas_waits_for_is_paused` in
+**Tests.** The last two tests of each of `tests/atlas/test_report.py`, `tests/report/test_report_page.py` and
 `tests/report/test_dashboard.py`.
 
 **Cost.** An open dashboard reads the atlases every 3 s. `AtlasReport.withheld` no longer counts dropped labels;

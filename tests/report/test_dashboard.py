@@ -406,3 +406,12 @@ def test_run_whose_labels_an_atlas_waits_for_is_paused(page, url, client):
     page.once("dialog", lambda dialog: (messages.append(dialog.message), dialog.dismiss()))
     page.get_by_role("button", name="Cancel").click()
     assert "Atlas immune needs it, and will fail" in messages[0]
+
+
+def test_submission_under_the_name_of_another_run_says_so(page, url, client):
+    client.runs = [create_status("succeeded", 5, name="tonsil")]
+    submit_without_confirmation(page, url, client)
+    expect(page.locator("#runs")).to_contain_text("tonsil")
+    client.submit_plan = lambda plan: create_status("queued", name="tonsil")
+    page.get_by_role("button", name="Submit").click()
+    expect(page.locator("#message")).to_contain_text("Another of your runs is named tonsil")

@@ -8,10 +8,12 @@ from msgspec.structs import replace
 from fedmatch.lineages.names import CALL_NAMES
 from fedmatch.protocol.records import OutcomeStage, Signed, SiteNotice
 from fedmatch.protocol.spec import SIDES, CellFilter, Link
+from fedmatch.report.atlas import create_atlas_report
 from fedmatch.report.cells import summarize_cells
 from fedmatch.report.maps import draw_maps
 from fedmatch.report.page import render_report
 from fedmatch.report.summary import summarize_run
+from tests.atlas.test_report import STATUS, create_map
 from tests.report.samples import (
     LINKS,
     MARKUP,
@@ -217,3 +219,20 @@ def test_phone_shows_only_the_unmatched_population_and_readable_charts(open_repo
     assert page.locator("#quality + #links").bounding_box()["y"] < 1600
     scales = page.locator("figure img").evaluate_all("images => images.map(image => image.width / image.naturalWidth)")
     assert len(scales) == 3 and min(scales) > 0.8
+
+
+def test_hint_about_own_labels_names_the_option_of_each_command(open_report):
+    cells = create_cells(["pivot"], [1])
+    page = open_report(render_report(summarize_run(SUCCEEDED), summarize_cells(cells), draw_maps(cells)))
+    hint = page.get_by_text("which of your own populations").inner_text()
+    assert "--label-column COLUMN to run report" in hint and "With match" in hint and "--transfer-label" in hint
+
+
+@pytest.mark.parametrize("label", [100 * "x", 20 * "cell "], ids=["one word", "many words"])
+def test_long_label_leaves_the_values_of_an_atlas_visible(open_report, page, label):
+    report = create_atlas_report(
+        STATUS, create_map(dict.fromkeys(("a/x", "b/x", "c/x", "e/x"), (label, "B", "NK"))), {}
+    )
+    page.set_viewport_size({"width": 1280, "height": 800})
+    open_report(report.render_html().replace("<details", "<details open"))
+    assert page.locator(".scroll").evaluate_all("items => items.filter(e => e.scrollWidth > e.clientWidth).length") == 0
