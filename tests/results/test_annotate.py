@@ -128,10 +128,27 @@ def test_file_of_an_added_batch_does_not_get_the_results_of_an_earlier_one(tmp_p
 
     monkeypatch.setattr(lookup, "BLOCK_ROW_COUNT", 2)
     create_result(["a", "b", "c", "batch2_a", "batch2_b"]).write_h5ad(tmp_path / "result.h5ad")
-    assert copy_pairs(["a", "b", "c"]) == [0, 1, 2]
+    assert copy_pairs(["c"]) == [2]
     assert copy_pairs(["batch2_b", "c", "batch2_a"]) == [4, 2, 3]
-    with pytest.raises(InputError, match="after 'batch2_' for an added batch"):
-        copy_pairs(["a", "b"])
+    for names in (["a", "b"], ["a", "b", "c"]):  # An exclusion may have left out the batch's last cell.
+        with pytest.raises(InputError, match="after 'batch2_' for an added batch"):
+            copy_pairs(names)
+    barcodes = [f"{letter}-1" for letter in "ACGTN"]
+    create_result([*barcodes, "batch2_A-1", "batch2_X-1", "batch2_Y-1"]).write_h5ad(tmp_path / "result.h5ad")
+    assert copy_pairs(barcodes) == [0, 1, 2, 3, 4]
+
+
+@pytest.mark.parametrize(
+    "format_name", ["cell-{}".format, "c{:04}".format, lambda row: f"image{row % 2}_{row // 2 + 1}"]
+)
+def test_names_that_may_have_been_numbered_again_are_refused(tmp_path, format_name):
+    names = sorted(map(format_name, range(10)))
+    create_result(names).write_h5ad(path := tmp_path / "result.h5ad")
+    with pytest.raises(InputError, match="numbered without a gap"):
+        fedmatch.annotate(anndata.AnnData(obs=pd.DataFrame(index=names[:-1])), path)
+    for subset in (names[::-1], names[2:], names[:2] + names[3:]):
+        fedmatch.annotate(data := anndata.AnnData(obs=pd.DataFrame(index=subset)), path)
+        assert data.obs["match_pair"].tolist() == list(map(names.index, subset))
 
 
 def test_export_of_an_earlier_release_with_row_numbers_annotates_no_subset(tmp_path):

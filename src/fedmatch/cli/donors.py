@@ -67,7 +67,9 @@ def list_donors(
     print(f"{len(persons):,} person(s), of whom {sum(person.is_withdrawn for person in persons):,} have withdrawn.")
     for person in persons:
         ids = " = ".join(f"{item.cohort}:{item.id}" for item in person.ids)
-        datasets = ", ".join(item.dataset + f" (pool {item.donor})" * item.is_pool for item in person.datasets)
+        datasets = ", ".join(
+            dict.fromkeys(item.dataset + f" (pool {item.donor})" * item.is_pool for item in person.datasets)
+        )
         print(f"  {ids}  {'withdrawn' if person.is_withdrawn else datasets or 'no dataset'}")
 
 

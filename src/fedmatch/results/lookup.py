@@ -25,6 +25,7 @@ from fedmatch.storage.hdf5 import open_hdf5_file
 POSITIONAL_NAMES_KEY = "has_positional_names"
 """In the `uns` entry of a result whose cell names would denote other cells after a deletion of rows."""
 _BATCH_NAME_PATTERN = f"(?s)^(?P<prefix>{format_name_prefix(0).replace('0', '[0-9]+')})(?P<name>.*)"
+_NUMBERED_NAME_PATTERN = "(?s)^(?P<stem>.*?)(?P<number>[0-9]{1,18})$"
 
 
 class ResultSource(Protocol):
@@ -118,10 +119,54 @@ def has_all_cells(source: ResultSource, cell_names: pd.Index) -> bool:
     return bool(sum(counts) >= len(distinct_names))
 
 
-def _count_batch_prefixes(cell_names: pd.Index, names: pa.Array) -> Counter[str]:
-    """Count the `names` that are one of `cell_names` after the prefix of an added batch."""
-    parts = pc.extract_regex(names, _BATCH_NAME_PATTERN).drop_null()
-    return Counter(parts.field("prefix").filter(_get_indices(cell_names, parts.field("name")) >= 0).to_pylist())
+def _split_numbers(names: pa.Array) -> pd.DataFrame:
+    """Return the stem and the final number of those of `names` that have one."""
+    parts = pc.extract_regex(names, _NUMBERED_NAME_PATTERN).drop_null()
+    numbers = parts.field("number").cast(pa.int64()).to_numpy()
+    return pd.DataFrame({"stem": parts.field("stem").dictionary_encode().to_pandas(), "number": numbers})
+
+
+def _check_numbering(source: ResultSource, cell_names: pd.Index) -> None:
+    """Names such as cell-0, cell-1 and so on that end early can be the first cells, or any, numbered again."""
+
+    def find_last_numbers(names: pd.Index) -> "pd.Series[int] | None":
+        table = _split_numbers(pa.array(names.to_numpy(), pa.string()))
+        groups = table.groupby("stem", observed=True)["number"]
+        is_gapless = (table["number"] - groups.cumcount() == groups.transform("min")).all() and groups.min().max() <= 1
+        return groups.max() if len(table) == len(names) > len(groups) and is_gapless else None
+
+    if find_last_numbers(cell_names[:2]) is None or (last_numbers := find_last_numbers(cell_names)) is None:
+        return
+    for _, names in _iterate_names(source):
+        table = _split_numbers(names)
+        if (table["number"] > table["stem"].astype(object).map(last_numbers.to_dict())).any():
+            raise InputError(
+                f"the cell names of data are numbered without a gap, up to {cell_names[-1]!r}, but the result has "
+                "higher numbers. If rows were deleted and the names numbered again, they denote other cells. Annotate "
+                "the data as it was prepared, with its original obs_names, and take a subset afterwards"
+            )
+
+
+def _check_batch(source: ResultSource, cell_names: pd.Index) -> None:
+    """The file of an added batch lacks the prefix of its names, and may have cells that the result lacks."""
+    sizes, twin_counts, is_stated = Counter[str](), Counter[str](), False
+    for _, names in _iterate_names(source):
+        parts = pc.extract_regex(names, _BATCH_NAME_PATTERN)
+        is_stated = is_stated or bool((_get_indices(cell_names, names.filter(parts.is_valid())) >= 0).any())
+        prefixes, has_twin = (
+            (parts := parts.drop_null()).field("prefix"),
+            _get_indices(cell_names, parts.field("name")) >= 0,
+        )
+        sizes.update(prefixes.to_pylist())
+        twin_counts.update(prefixes.filter(has_twin).to_pylist())
+    for prefix, count in () if is_stated else twin_counts.items():
+        # Two libraries share a few barcodes by chance, but two files that number their cells can share any part.
+        stems = _split_numbers(pa.array(cell_names[:BLOCK_ROW_COUNT].to_numpy(), pa.string()))["stem"]
+        if 2 * count > min(len(cell_names), sizes[prefix]) or 2 * stems.nunique() <= len(stems) > 0:
+            raise InputError(
+                f"the result has {count:,} cell names of data twice: as they are, and after {prefix!r} for an added "
+                "batch. If data is that batch, put the prefix before its obs_names; otherwise concatenate the batches"
+            )
 
 
 def _has_equal_names(source: ResultSource, cell_names: pd.Index) -> bool:
@@ -143,11 +188,10 @@ def find_rows(source: ResultSource, cell_names: pd.Index) -> Array | None:
             "deleted or sorted. Annotate the data as it was prepared, without any excluded or withdrawn cells and with "
             "its original obs_names, and take a subset afterwards; or give the source cell ids and repeat the run"
         )
-    rows, found_count, prefix_counts = np.full(len(cell_names), -1), 0, Counter[str]()
+    rows, found_count = np.full(len(cell_names), -1), 0
     for block, names in _iterate_names(source):
         found = np.flatnonzero((indices := _get_indices(cell_names, names)) >= 0)
         rows[indices[found]], found_count = block.start + found, found_count + len(found)
-        prefix_counts += _count_batch_prefixes(cell_names, names)
     if len(unknown_names := cell_names[rows < 0]):
         raise InputError(
             f"{len(unknown_names)} of the {len(cell_names)} cells are not in the result, such as {unknown_names[0]!r}; "
@@ -155,12 +199,8 @@ def find_rows(source: ResultSource, cell_names: pd.Index) -> Array | None:
         )
     if found_count > len(rows):
         raise InputError("the result has repeated cell names, so it cannot be joined by name")
-    for prefix, count in prefix_counts.items():  # The file of an added batch lacks the prefix of its names.
-        if count == len(rows):
-            raise InputError(
-                f"the result has every cell name of data twice: as it is, and after {prefix!r} for an added batch. If "
-                "data is that batch, put the prefix before its obs_names; otherwise concatenate the batches first"
-            )
+    _check_batch(source, cell_names)
+    _check_numbering(source, cell_names)
     return rows
 
 

@@ -1,5 +1,6 @@
 """`site prepare --add`."""
 
+import anndata
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -192,3 +193,24 @@ def test_lost_batches_whose_sources_have_moved_are_prepared_one_after_the_other(
         version = steward.prepare_files(path, metacell_count=25)
     steward.assert_stored_cells(first, second)
     assert [item.path for item in version.list_origins()] == list(map(str, paths))
+
+
+def test_batch_with_the_names_and_donors_of_another_one_replaces_only_itself(steward):
+    first, second = create_cells(0, 4, "cell_"), create_cells(4, 8, "cell_")
+    second = second[np.argsort(second.obs["donor"].isin(["P9", "P10", "P11"]), kind="stable")].copy()
+    second.obs_names = [f"cell_{row}" for row in range(len(second))]
+    second.obs["donor"] = second.obs["donor"].replace({f"P{donor + 4}": f"P{donor}" for donor in range(4)})
+    steward.prepare_files(steward.write_source(first))
+    with pytest.raises(InputError, match=f"already has cells.*--unrelated-to {NAME}"):
+        steward.add_files(path := steward.write_source(second, "second.h5ad"), value_scale="counts")
+    steward.add_files(path, value_scale="counts", unrelated_names=[NAME])
+    second.X += 1
+    steward.prepare_files(steward.write_source(second, path.name))
+    steward.assert_stored_cells(first, second)
+
+
+def test_source_with_one_cell_of_another_batch_does_not_replace_it(steward, first):
+    steward.add_files(steward.write_source(second := create_cells(4, 3), "second.h5ad"), value_scale="counts")
+    path = steward.write_source(anndata.concat([second, first[:1], create_cells(7, 3)]), "second.h5ad")
+    with pytest.raises(InputError, match="a few cells of another batch"):
+        steward.prepare_files(path, metacell_count=25)

@@ -49,7 +49,7 @@ def prepare_names(names, **options):
             lambda site: site.prepare_files("blood", name_cells(create_cohort(), ROWS // 6)), True, id="files"
         ),
         pytest.param(prepare_names([f"barcode{row % 1000}" for row in ROWS]), True, id="repeated"),
-        pytest.param(prepare_names(np.append(ROWS[:-1], 5000)), False, id="numbers with a gap"),
+        pytest.param(prepare_names(np.append(5000, ROWS[1:])), False, id="numbers with a gap"),
         pytest.param(lambda site: site.prepare_files("blood", create_cohort()), False, id="files with ids"),
     ],
 )

@@ -1,6 +1,7 @@
 """Declarations after an import: links, a donor column, and corrected ids."""
 
 import json
+import shutil
 from types import SimpleNamespace
 from unittest.mock import Mock, patch
 
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from fedmatch.cli.node import parse_server
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.protocol.instructions import RejectionError
+from fedmatch.site.commands.prepare import restore_dataset
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.donors.links import link_persons
@@ -21,7 +23,7 @@ from fedmatch.site.governance.inventory import list_dataset_statuses
 from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.governance.withdrawal import withdraw_person
 from fedmatch.site.storage.catalog import find_registration
-from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.datasets import get_dataset_directories, open_dataset
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.transport.config import write_node_config
 from fedmatch.transport.servers import ServerPool
@@ -269,3 +271,17 @@ def test_erasure_waits_for_partitions_that_a_killed_correction_has_not_divided(s
         "blood"
     )
     assert find_registration(site.layout, "blood").predecessors[0].manifest.cell_count == 1000
+
+
+def test_dataset_that_follows_a_reverted_swap_is_prepared_again_after_its_loss(site, cohort):
+    site.layout.policy_path.write_text(OPEN_POLICY)
+    site.prepare_cells("blood", cohort)
+    site.withdraw_donor("blood", "P1")
+    for cells in (rename_donors(cohort, SWAPPED_IDS), cohort):
+        version = site.prepare_cells("blood", cells, reassigns_donors=True)
+        complete_erasures(site.layout)
+    assert version.unrevised_digest == site.get_digest("blood", 1) and site.is_usable("blood")
+    for directory in get_dataset_directories(site.layout, version.info.digest):
+        shutil.rmtree(directory)
+    restore_dataset(site.layout, version, thread_count=1)
+    assert site.count_cells("blood") == REMAINING_COUNTS

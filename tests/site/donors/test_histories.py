@@ -56,6 +56,7 @@ HISTORIES = {
     "sorted labels": (3, [Create(), Edit(changes=("sort", "relabel"))]),
     "swap with a withdrawn person": (3, [Create(), Withdraw(4), Edit("swap", other_index=4)]),
     "killed correction": (3, [Create(), Withdraw(), Kill(90), PARTIAL_MOVE]),
+    "reverted swap": (1, [Create(), Withdraw(), SWAP, SWAP, Edit(), SWAP, SWAP]),
     "correction in another dataset": (3, [Create(), Create(), Edit("move", (), 1, 2, 8, withdraws_first=True)]),
     "assignment": (1, [Create(has_donors=False), Withdraw()]),
     "assignment of other cells": (1, [Create(has_donors=False), Edit(changes=("drop", "requantify")), Withdraw()]),

@@ -18,6 +18,7 @@ from scipy.sparse import csr_array
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.annotations import (
+    InheritedExclusion,
     concatenate_annotations,
     drop_unused_categories,
     encode_text,
@@ -383,6 +384,11 @@ class FileSource(CellSource):
         self.column_names = tuple(dict.fromkeys([*self.column_names, *self._metadata.columns]))
 
     def _match_exclusion(self, exclusion: Exclusion) -> Array:
+        if isinstance(exclusion, InheritedExclusion) and exclusion.column not in self.column_names:
+            raise InputError(
+                f"every import of this dataset excludes {exclusion.column}={','.join(exclusion.values)}, but "
+                f"{self.path} has no annotation column {exclusion.column!r}; add it, or use another name"
+            )
         column = self.read_column(exclusion.column)
         # Excluded rows may have been deleted since the preparation. The hashes of a rereading show any other change.
         codes = find_excluded_codes(column, exclusion, allows_absent=self._stored is not None)

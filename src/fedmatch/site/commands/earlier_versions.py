@@ -88,11 +88,14 @@ def _update_manifest(
     repeated_indices: Collection[int],
 ) -> Manifest:
     (new,), name = imported.batches, version.info.name
+    new_paths = {file.path for file in new.origin.files} - {new.origin.sheet_path, new.origin.options.cell_metadata}
 
     def keep_cells(index: int, batch: Batch) -> Batch:
         if index in repeated_indices or is_repetition(batch, new):
             return _follow_batch(staging, name, old, batch, imported)
-        return detach_batch(batch) if is_source_of(new.origin, batch) else batch
+        # A batch that has followed a moved source is compared with other files than it was read from.
+        has_new_file = any(file.path in new_paths for file in batch.origin.files)
+        return detach_batch(batch) if has_new_file or is_source_of(new.origin, batch) else batch
 
     if old.donor_column == imported.donor_column and any(
         taken := [_take_over_batch(item, new) for item in old.batches]

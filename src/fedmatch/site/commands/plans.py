@@ -128,13 +128,19 @@ def _combine_with_current(
     name, earlier, (batch,) = current.info.name, current.manifest, plan.manifest.batches
     if current.info.side != plan.options.side:
         raise create_name_error(name)
-    joined_indices = admission.repeated_batches.get(current.info.digest, ()) if batch.origin.path else ()
+    joined_indices = admission.repeated_batches.get(current.info.digest, {}) if batch.origin.path else {}
     if earlier is None:
         is_repeated = bool(joined_indices) or has_same_files(current.list_origins()[0], batch.origin)
         return replace(plan, may_replace=is_repeated or is_outdated(layout, current, plan.options))
     indices = [
         index for index, item in enumerate(earlier.batches) if index in joined_indices or is_repetition(item, batch)
     ]
+    touched = [earlier.batches[index] for index in indices if len(indices) > 1 and not joined_indices.get(index, True)]
+    if paths := [item.origin.path for item in touched if not (is_addition or is_source_of(batch.origin, item))]:
+        raise InputError(
+            f"the source has a few cells of another batch of dataset {name}, from {paths[0]}; delete them from "
+            f"the source, or pass --unrelated-to {name} if they are equal by chance"
+        )
     changes = []
     if is_addition or len(earlier.batches) > 1:
         _restore_other_batches(layout, staging, current, earlier, indices)

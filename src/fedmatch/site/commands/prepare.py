@@ -11,11 +11,11 @@ from msgspec.structs import replace
 from fedmatch.arrays import Array
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
-from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.datasets.prepared import PreparedDataset, load_dataset, write_edited_manifest
 from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.datasets.store.manifest import Manifest
 from fedmatch.datasets.verified import DamagedDatasetError
-from fedmatch.errors import FedmatchError, InputError
+from fedmatch.errors import InputError
 from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.site.commands.earlier_versions import OUTDATED_COLUMN, update_version
@@ -97,16 +97,37 @@ def prepare_cells(
     return dataset
 
 
+def _revise_dataset(dataset: PreparedDataset) -> PreparedDataset:
+    """Give the staged `dataset` another digest, with the same arrays."""
+    write_edited_manifest(dataset, dataset.directory, source_hash=bytes.fromhex(dataset.digest))
+    return load_dataset(dataset.directory)
+
+
+def _avoid_erased_digests(layout: SiteLayout, dataset: PreparedDataset, admission: DonorAdmission) -> PreparedDataset:
+    """An erasure from a digest is final, but undoing a wrong correction gives the same dataset as before it."""
+    while withdrawals := list_withdrawals(layout, dataset.digest):
+        if not all(map(admission.is_returned, withdrawals)):
+            break
+        dataset = _revise_dataset(dataset)
+    return dataset
+
+
 def _prepare_version(
     layout: SiteLayout, staging: Staging, name: str, plan: Plan, current: Registration | None
 ) -> PreparedDataset:
     if current and plan.keeps_dataset:
         return open_dataset(layout, current.info.digest)
     release_free_memory()  # That of the import's threads.
-    dataset = prepare_cells(layout, staging, name, plan)
+    return prepare_cells(layout, staging, name, plan)
+
+
+def _check_digest(
+    layout: SiteLayout, name: str, plan: Plan, current: Registration | None, dataset: PreparedDataset
+) -> None:
     if current and not plan.may_replace and dataset.digest != current.info.digest:
         raise create_name_error(name, plan.changes)
-    return dataset
+    if list_withdrawals(layout, dataset.digest):
+        raise InputError(f"dataset {name} would be the same as one from which a donor has been withdrawn")
 
 
 def _get_partition_indices(staging: Staging, name: str, manifest: Manifest) -> Array:
@@ -163,12 +184,14 @@ def register_version(
         with stage_import(layout, thread_count=thread_count, report_progress=report_progress, marker=marker) as staging:
             try:
                 plan = create_plan(staging, current, admission)
-                dataset = _prepare_version(layout, staging, name, plan, current)
+                prepared = _prepare_version(layout, staging, name, plan, current)
+                dataset = prepared if plan.keeps_dataset else _avoid_erased_digests(layout, prepared, admission)
+                _check_digest(layout, name, plan, current, dataset)
             except DamagedDatasetError:
                 if is_current():
                     raise
                 continue  # Another command has deleted a partition.
-            except FedmatchError:
+            except InputError:
                 if not admission.commit_erasures(report_note):
                     continue
                 raise
@@ -181,6 +204,9 @@ def register_version(
                 0.0,
                 dataset.format_version,
                 plan.manifest,
+                unrevised_digest=current.unrevised_digest
+                if current and plan.keeps_dataset
+                else prepared.digest * (prepared is not dataset),
             )
             versions = _update_versions(layout, staging, current, plan, info.digest, admission)
             with (
@@ -194,8 +220,7 @@ def register_version(
                 new = replace(new, registered_at=time.time(), generation=create_generation(layout, name))
                 if current:
                     new = link_versions(layout, versions, current, new, is_successor=plan.is_successor)
-                if list_withdrawals(layout, info.digest):
-                    raise InputError(f"dataset {name} would be the same as one from which a donor has been withdrawn")
+                _check_digest(layout, name, plan, current, dataset)
                 admission.commit(dataset, plan.manifest, partial(_get_partition_indices, staging, name, plan.manifest))
                 staging.install_files(name, plan.manifest)
                 install_copies(info.digest)
@@ -282,7 +307,10 @@ def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_co
         raise InputError(f"dataset {info.name} cannot be prepared again from its cells; restore it from a backup")
     with stage_import(layout, thread_count=thread_count) as staging:
         plan = Plan(registration.source, registration.options, _recover_cells(layout, staging, registration))
-        dataset = prepare_cells(layout, staging, info.name, plan, info.digest, info.linkable_features)
+        digest = registration.unrevised_digest or info.digest
+        dataset = prepare_cells(layout, staging, info.name, plan, digest, info.linkable_features)
+        while dataset.digest != info.digest and list_withdrawals(layout, dataset.digest):
+            dataset = _revise_dataset(dataset)
         if dataset.digest != info.digest:
             raise InputError(f"preparing dataset {info.name} again gives another digest; restore it from a backup")
         with stage_dataset(layout, dataset.directory) as install_copies, lock_datasets(layout):

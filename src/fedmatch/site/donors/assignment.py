@@ -80,6 +80,6 @@ def assign_cells(
         f"of {describe_persons(all_ids[:1])} and the {len(all_ids) - 1:,} other donor(s) erases them."
     ] * bool(unknown_count)
     join = join._replace(stored_values=list(donors), stored_donors=indices)
-    if corrected := reassign_cells(registry, attribution, join, ids, is_remaining, {}):
+    if corrected := reassign_cells(registry, attribution, join, ids, is_remaining, ()):
         return corrected._replace(notes=notes + corrected.notes)
     return Reassignment(*attribution.attach_rows(indices, is_remaining), notes)

@@ -31,7 +31,7 @@ from fedmatch.site.donors.records import (
     RegistryEntry,
     RowDonors,
 )
-from fedmatch.site.donors.registry import read_registry
+from fedmatch.site.donors.registry import DatasetWithdrawal, read_registry
 from fedmatch.site.donors.review import CopyReview
 from fedmatch.site.donors.rows import list_row_records, read_remaining_mask
 from fedmatch.site.donors.tokens import compute_donor_token, select_reported_ids
@@ -66,7 +66,7 @@ class DonorAdmission:
         self._assignments: list[Reassignment] = []
         """Those of the earlier versions without donors."""
         self._is_examined = False
-        self.repeated_batches: dict[str, frozenset[int]] = {}
+        self.repeated_batches: dict[str, dict[int, bool]] = {}
         """See `Overlap`."""
         self.added_values: set[str] | None = None
         """The source's donors with a cell that the dataset has never had. None if that is unknown."""
@@ -95,6 +95,12 @@ class DonorAdmission:
             kind.is_addition,
             has_unrelated_names,
             kind.has_same_files,
+            any(
+                map(
+                    kind.has_same_files,
+                    self._current.manifest.batches if self._current and self._current.manifest else (),
+                )
+            ),
         )
         overlap = find_overlap(self._layout, self._stored, source, joined, digest, is_join_needed, workers)
         digests = format_names_digests(sum_name_hashes(name_hashes, indices, len(values))) if values else []
@@ -185,12 +191,10 @@ class DonorAdmission:
             if (attribution := self._registry.attributions.get(key)) and (
                 review.is_related(key[0]) or key in conflict_keys
             ):
-                exact = {
-                    copy.stored_donor: copy.donor_index for copy in overlap.copies if copy.is_exact and copy[1:3] == key
-                }
+                copies = [copy for copy in overlap.copies if copy[1:3] == key and not copy.is_erased]
                 is_remaining = read_remaining_mask(self._layout, join.version)
                 self._reassignments += filter(
-                    None, [reassign_cells(self._registry, attribution, join, ids, is_remaining, exact)]
+                    None, [reassign_cells(self._registry, attribution, join, ids, is_remaining, copies)]
                 )
         entry = replace(self._entry, attributions=tuple(item.attribution for item in self._reassignments))
         whole = review.reassign_whole_donors(
@@ -257,6 +261,17 @@ class DonorAdmission:
             for attribution in (registry.attributions.get(key, self._attribution), self._attribution)
         )
         return sorted(old - new - registry.withdrawn_persons)
+
+    def is_returned(self, withdrawal: DatasetWithdrawal) -> bool:
+        """Return whether a correction has given the erased cells to a person who has not withdrawn."""
+        attribution = self._registry.attributions.get((withdrawal.dataset_name, withdrawal.digest))
+        donors = [attribution.donors.get(value) for value in withdrawal.donors] if attribution else []
+        return any(
+            not self._registry.has_withdrawn_person([item])
+            for donor in donors
+            if donor
+            for item in donor.reassigned_ids
+        )
 
     def is_current(self) -> bool:
         """Return whether the registry is still the one that the decisions rest on. Otherwise, start again."""

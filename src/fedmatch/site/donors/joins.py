@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from fedmatch.arrays import Array, list_ranges
 from fedmatch.datasets.donor_ids import normalize_id
+from fedmatch.datasets.sources.annotations import count_codes
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.datasets.sources.cell_names import hash_names
 from fedmatch.datasets.store.manifest import Batch
@@ -43,6 +44,8 @@ class JoinedSource(NamedTuple):
     has_unrelated_names: bool = False
     """Whether the steward has stated that its cell names equal those of its own dataset only by chance."""
     has_same_files: Callable[[Batch], bool] = lambda batch: False
+    has_attached_batch: bool = False
+    """Whether the current version has a batch with the same files."""
 
 
 class Join(NamedTuple):
@@ -54,7 +57,8 @@ class Join(NamedTuple):
     source_donors: Array
     """The donor's index in the source, or -1 if the source lacks the cell."""
     batch_ranges: list[slice]
-    repeated_batches: frozenset[int]
+    shared_batches: dict[int, bool]
+    """For each batch that the source repeats or shares a cell with, whether they share most of the smaller one."""
 
     def count_pairs(self, cells: slice = slice(None)) -> dict[tuple[int, int], int]:
         """Return the number of `cells` by their index in `stored_values` and their element of `source_donors`."""
@@ -152,6 +156,7 @@ def _iterate_name_hashes(
 class _VersionJoiner:
     def __init__(self, layout: SiteLayout, source: JoinedSource, version: Registration, comparison: Comparison) -> None:
         self._source, self._version, self._comparison = source, version, comparison
+        self._is_own = version.info.name == source.dataset_name
         is_remaining, stored = read_remaining_mask(layout, version), comparison.stored
         cell_count = int(np.count_nonzero(is_remaining))
         if len(stored.hashes) not in (cell_count, len(is_remaining)):
@@ -163,12 +168,20 @@ class _VersionJoiner:
         self._matches = CellMatches.find(source.name_hashes, comparison.hashes, self._names, stored.hashes[rows])
 
     def _select_copied_cells(self, cells: slice, source_rows: Array) -> Array:
-        """Return whether each of `cells` and its element of `source_rows` have the two donors of a `Copy`."""
+        """Return whether each of `cells` and its element of `source_rows` have the two donors of a `Copy`.
+
+        Of several batches, only one counts in which such donors share most cells. A returning donor has chance matches.
+        """
         positions = {value: index for index, value in enumerate(self._comparison.stored.donors)}
-        pairs = [(positions[copy.stored_donor] << 32) + copy.donor_index for copy in self._comparison.copies]
-        is_copied = source_rows >= 0
-        donors = self._source.donor_indices[source_rows[is_copied]]
-        is_copied[is_copied] = np.isin((self._donors[cells][is_copied].astype(np.int64) << 32) + donors, pairs)
+        copies = [(positions[copy.stored_donor] << 32) + copy.donor_index for copy in self._comparison.copies]
+        is_copied, donors = source_rows >= 0, self._donors[cells]
+        pairs = (donors[is_copied].astype(np.int64) << 32) + self._source.donor_indices[source_rows[is_copied]]
+        is_copied[is_copied] = is_of_copy = np.isin(pairs, copies)
+        if len(self._ranges) > 1 and is_copied.any():
+            pairs, counts = np.unique(pairs[is_of_copy], return_counts=True)
+            sizes = count_codes(donors, len(positions))[pairs >> 32]
+            source_sizes = count_codes(self._source.donor_indices, len(self._source.values) + 1)[pairs & 0xFFFFFFFF]
+            is_copied &= (2 * counts > np.minimum(sizes, source_sizes)).any()
         return is_copied
 
     def _has_donors_of_batch(self, cells: slice, source_rows: Array) -> bool:
@@ -186,46 +199,60 @@ class _VersionJoiner:
         source_sums = sum_name_hashes(source.name_hashes, source.donor_indices, max(len(source.values), 1))
         return np.append(np.isin(sums, source_sums), False)[donors]
 
-    def _join_batch(self, cells: slice, batch: Batch | None) -> tuple[Array, bool]:
-        """Return the source's row for each of `cells`, and whether the source repeats them."""
-        source, is_own = self._source, self._version.info.name == self._source.dataset_name
+    def _has_positions(self, batch: Batch | None) -> bool:
+        return self._source.has_positional_names or bool(batch and batch.has_positional_names)
+
+    def _join_by_values(self, cells: slice, batch: Batch | None) -> tuple[Array, bool]:
+        """Return the source's row for each of `cells`, and whether two donors share most cells."""
         by_name, by_values, is_equal = (item[cells] for item in self._matches)
-        has_positions = source.has_positional_names or bool(batch and batch.has_positional_names)
         is_copied = self._select_copied_cells(cells, rows := np.where(is_equal, by_name, by_values))
-        has_copy = bool(is_copied.any())
-        is_named = is_equal & self._comparison.hashes.is_informative[by_name] & (has_copy or not has_positions)
-        is_named &= has_copy or not (is_own and source.has_unrelated_names)
-        rows = rows if is_own and has_copy else np.where(is_copied | is_named, rows, -1)
-        if not is_own:
-            return rows, False
-        is_repeated = bool((rows >= 0).any())
-        if source.has_unrelated_names:
-            return rows, is_repeated
-        has_same_files = bool(batch and source.has_same_files(batch))
-        if has_positions:  # Equal sets of row numbers are no evidence of a repetition.
-            if has_same_files and not (is_repeated or source.is_addition):
-                rows = np.where(self._select_renamed_donors(cells), by_name, -1)
-            return rows, is_repeated
-        named_rows = by_name[by_name >= 0]
-        is_contradicted = bool((is_copied & ~is_equal).any())
-        if is_contradicted or 2 * len(named_rows) <= min(len(by_name), len(source.name_hashes)):
-            return rows, is_repeated
-        is_repeated = is_repeated or self._has_donors_of_batch(cells, named_rows)
-        if (is_repeated or has_same_files) and not source.is_addition:
-            return np.where(by_name >= 0, by_name, rows), True
-        return rows, is_repeated
+        if (has_copy := bool(is_copied.any())) and self._is_own:
+            return rows, True
+        is_named = is_equal & self._comparison.hashes.is_informative[by_name]
+        is_named &= has_copy or not (self._has_positions(batch) or (self._is_own and self._source.has_unrelated_names))
+        return np.where(is_copied | is_named, rows, -1), has_copy
+
+    def _join_by_names(self, cells: slice, batch: Batch | None, rows: Array, is_repeated: bool) -> Array | None:
+        """Complete the `rows` that the values give. Return None unless the names show a repetition of `cells`."""
+        by_name, has_value_match = self._matches.by_name[cells], rows >= 0
+        if self._has_positions(batch):  # Equal sets of row numbers are common, so they count only for the same file.
+            is_same = is_repeated and not has_value_match.any()
+            return np.where(self._select_renamed_donors(cells), by_name, -1) if is_same else None
+        named_rows, is_contradicted = by_name[by_name >= 0], (has_value_match & (rows != by_name)).any()
+        if is_contradicted or 2 * len(named_rows) <= min(len(by_name), len(self._source.name_hashes)):
+            return None
+        return (
+            np.where(by_name >= 0, by_name, rows)
+            if is_repeated or self._has_donors_of_batch(cells, named_rows)
+            else None
+        )
 
     def join_cells(self) -> tuple[Join, Array]:
-        rows, repeated_batches = np.empty(len(self._donors), np.int32), set()
+        source, rows, repeated = self._source, np.empty(len(self._donors), np.int32), set()
+        has_same_files = [bool(batch and source.has_same_files(batch)) for _, batch in self._ranges]
         for index, (cells, batch) in enumerate(self._ranges):
-            rows[cells], is_repeated = self._join_batch(cells, batch)
-            repeated_batches.update([index] * is_repeated)
+            rows[cells], has_copy = self._join_by_values(cells, batch)
+            repeated.update([index] * has_copy)
+        # Batches can number their cells alike, so names alone identify one only if no values or files do.
+        known = repeated.union(index for index, is_same in enumerate(has_same_files) if is_same)
+        for index, (cells, batch) in enumerate(self._ranges if self._is_own and not source.has_unrelated_names else ()):
+            if index not in known and (known or source.has_attached_batch):
+                continue
+            if (named_rows := self._join_by_names(cells, batch, rows[cells], index in known)) is not None:
+                repeated.update([index] * bool((named_rows >= 0).any()))
+                rows[cells] = rows[cells] if source.is_addition else named_rows
+        counts = [int(np.count_nonzero(rows[cells] >= 0)) for cells, _ in self._ranges]
+        batches = {
+            index: 2 * count > min(cells.stop - cells.start, len(source.name_hashes))
+            for index, (count, (cells, _)) in enumerate(zip(counts, self._ranges, strict=True))
+            if count or index in repeated
+        }
         values = self._comparison.stored.donors
         source_donors = self._source.donor_indices.astype(np.min_scalar_type(-len(self._source.values) - 1))[rows]
         source_donors[rows < 0] = -1
         stored_donors = self._donors.astype(np.min_scalar_type(-len(values) - 1))
         ranges = [cells for cells, _ in self._ranges]
-        return Join(self._version, values, stored_donors, source_donors, ranges, frozenset(repeated_batches)), rows
+        return Join(self._version, values, stored_donors, source_donors, ranges, batches), rows
 
 
 def join_version(

@@ -23,8 +23,8 @@ class Overlap:
         self.copies: list[Copy] = []
         self.joins: dict[tuple[str, str], Join] = {}
         """The joins that the caller needs, by dataset name and digest."""
-        self.repeated_batches: dict[str, frozenset[int]] = {}
-        """The batches that the source repeats, for the digest of each readable version of its own name."""
+        self.repeated_batches: dict[str, dict[int, bool]] = {}
+        """The `Join.shared_batches` for the digest of each readable version of its own name."""
         self.added_indices: set[int] | None = None
         """The source's donors with a cell that the name's current version lacks. None if that is unknown."""
 
@@ -80,7 +80,7 @@ def find_overlap(
         if is_join_needed(version):
             overlap.joins[version.info.name, version.info.digest] = join
         if version.info.name == source.dataset_name:
-            overlap.repeated_batches[version.info.digest] = join.repeated_batches
+            overlap.repeated_batches[version.info.digest] = join.shared_batches
             if version.info.digest == current_digest:
                 overlap.added_indices = _list_added_indices(source.donor_indices, rows)
     found = {copy[:4] for copy in overlap.copies}

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedmatch.arrays import Array
+from fedmatch.site.donors.copies import Copy
 from fedmatch.site.donors.joins import Join
 from fedmatch.site.donors.records import Attribution, Donor, DonorId, RowDonors, describe_persons
 from fedmatch.site.donors.registry import Registry
@@ -32,7 +33,11 @@ def _is_disputed(registry: Registry, donor: Donor, source_id: DonorId) -> bool:
 
 
 def _find_new_owners(
-    registry: Registry, donors: Sequence[Donor], ids: Sequence[DonorId], pairs: Sequence[_Pair], whole: dict[int, int]
+    registry: Registry,
+    donors: Sequence[Donor],
+    ids: Sequence[DonorId],
+    pairs: Sequence[_Pair],
+    unjoined_copies: dict[int, list[Copy]],
 ) -> dict[_Pair, _Owners]:
     """Return the owners of the `pairs` of one batch that change.
 
@@ -48,10 +53,14 @@ def _find_new_owners(
         moves[donors[stored].id].append((registry.find_persons(donors[stored].owner_ids), ids[source]))
     for stored in (stored for stored, source in pairs if source < 0):
         donor, persons = donors[stored], registry.find_persons(donors[stored].owner_ids)
-        if stored in whole:
-            if _is_disputed(registry, donor, ids[whole[stored]]):
-                owners[stored, -1] = (ids[whole[stored]],)
-        elif gained := {item for old, item in moves[donor.id] if old & persons} - set(donor.owner_ids):
+        copies = [item for item in unjoined_copies[stored] if _is_disputed(registry, donor, ids[item.donor_index])]
+        gained = {
+            *(item for old, item in moves[donor.id] if old & persons),
+            *(ids[item.donor_index] for item in copies),
+        }
+        if exact_ids := [ids[item.donor_index] for item in copies if item.is_exact]:
+            owners[stored, -1] = tuple(exact_ids)
+        elif not any(item.is_exact for item in unjoined_copies[stored]) and gained - set(donor.owner_ids):
             owners[stored, -1] = tuple(sorted({*donor.owner_ids, *gained}))
     return owners
 
@@ -84,19 +93,23 @@ def reassign_cells(
     join: Join,
     ids: Sequence[DonorId],
     is_remaining: Array,
-    exact_copies: dict[str | None, int],
+    copies: Sequence[Copy],
 ) -> Reassignment | None:
     """Return None if no cell of `join` changes its persons. `ids` are those of the source's donors.
 
-    `exact_copies` has the source's donor for each stored one with exactly the same values.
+    Of the version's `copies`, those matter that cover cells which could not be joined, because they have equal values.
     """
     values = [value or "" for value in join.stored_values]
     stored_donors = [attribution.donors[value] for value in values]
-    whole = {index: exact_copies[value] for index, value in enumerate(values) if value in exact_copies}
+    positions, joined_pairs = {value: index for index, value in enumerate(values)}, join.count_pairs()
+    unjoined_copies = defaultdict[int, list[Copy]](list)
+    for copy in copies:
+        if copy.is_exact or (positions[copy.stored_donor or ""], copy.donor_index) not in joined_pairs:
+            unjoined_copies[positions[copy.stored_donor or ""]].append(copy)
     batch_owners, counts = [], defaultdict[int, Counter[_Owners]](Counter)
     for cells in join.batch_ranges:
         pairs = {pair: cell_count for pair, cell_count in join.count_pairs(cells).items() if pair[0] >= 0}
-        new_owners = _find_new_owners(registry, stored_donors, ids, list(pairs), whole)
+        new_owners = _find_new_owners(registry, stored_donors, ids, list(pairs), unjoined_copies)
         batch_owners.append({pair: new_owners.get(pair, stored_donors[pair[0]].owner_ids) for pair in pairs})
         for pair, owners in batch_owners[-1].items():
             counts[pair[0]][owners] += pairs[pair]

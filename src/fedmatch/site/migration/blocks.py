@@ -10,7 +10,6 @@ import shlex
 from collections import defaultdict
 from collections.abc import Container, Iterable
 from functools import lru_cache
-from itertools import permutations
 from pathlib import Path
 from typing import NamedTuple
 
@@ -64,7 +63,8 @@ def _list_unlinked_ids(registry: Registry) -> list[Suspicion]:
     ids = (donor.id for item in registry.attributions.values() for donor in item.donors.values())
     for item in (item for item in dict.fromkeys(ids) if item not in declared_ids):
         spellings[item.normal_form].append(item)
-    return [Suspicion(*pair) for items in spellings.values() for pair in permutations(items, 2)]
+    withdrawn_ids = (item for items in spellings.values() for item in items if registry.has_withdrawn_person([item]))
+    return [Suspicion(item, other) for item in withdrawn_ids for other in spellings[item.normal_form] if other != item]
 
 
 @lru_cache(maxsize=8)

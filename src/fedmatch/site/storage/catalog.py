@@ -57,6 +57,8 @@ class Registration(msgspec.Struct, frozen=True):
     """Rises with each preparation that a restored site could not repeat by itself; see `generations.py`."""
     is_detached: bool = False
     """Only without a `manifest`: whether the steward has ended the comparison with `source`."""
+    unrevised_digest: str = ""
+    """The digest that preparing its cells gives, if an erasure from that one has required another."""
 
     @property
     def key(self) -> RegistrationKey:
