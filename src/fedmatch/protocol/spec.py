@@ -9,7 +9,7 @@ import msgspec
 
 from fedmatch.protocol.text import escape_text
 
-ALGORITHM_VERSION = 5
+ALGORITHM_VERSION = 6
 """Identifies the method and the solver. Any released change to a computed byte needs a new value."""
 
 MIN_LINK_COUNT = 5

@@ -41,8 +41,8 @@ class LineageCalls:
         """Return the uint8 reason why each meta-cell has no lineage at the `partner`, or `MATCHED` if it has one.
 
         It has none if a declared lineage that the partner lacks fits it as well as any other. Every lineage that is
-        not covered fits an unknown meta-cell. If much of a dataset has none, its unclear meta-cells probably have none
-        either, and neither have some cells of those whose own markers show such a lineage.
+        not covered fits an unknown meta-cell. If much of a dataset is called as such lineages, its unclear meta-cells
+        probably have none either, and neither have some cells of those whose own markers show such a lineage.
         """
         reasons = np.full(len(self.indices), MATCHED, np.uint8)
         if not self.header.is_callable or not (partner.is_declared or partner.is_callable):
@@ -53,14 +53,13 @@ class LineageCalls:
         is_ambiguous = np.where(self.indices == UNKNOWN_INDEX, absent & ~self._covered, self.masks.likely & absent) != 0
         reasons[is_ambiguous] = UNCLEAR_LINEAGE
         is_unclear |= self._admixed & absent != 0
+        is_evidence = is_missing | (is_ambiguous & (self.indices != UNKNOWN_INDEX))
         # Local meta-cells must not affect the decision on shared ones.
         for counted, decided in (
             (slice(self._shared_count), slice(None)),
             (slice(None), slice(self._shared_count, None)),
         ):
-            if np.count_nonzero((is_missing | is_ambiguous)[counted]) >= METHOD.max_unshared_share * len(
-                reasons[counted]
-            ):
+            if np.count_nonzero(is_evidence[counted]) >= METHOD.max_unshared_share * len(reasons[counted]):
                 reasons[decided][is_unclear[decided]] = UNCLEAR_LINEAGE
         reasons[is_missing] = MISSING_LINEAGE
         return reasons
