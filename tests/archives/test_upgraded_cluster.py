@@ -70,16 +70,11 @@ def test_old_run_accepts_a_label_transfer(archive, client):
     assert load_result(archive.get_node_directory("protein"), run_id).obs["match_label"].notna().any()
 
 
-def test_old_run_releases_genes_only_if_its_dataset_has_the_present_caps_and_noise(archive, client):
+def test_old_run_releases_no_genes_because_its_dataset_has_an_earlier_donor_floor(archive, client):
     run_id, genes = archive.run_ids["succeeded"], [gene for _, gene in archive.links[:2]]
-    if archive.release < "0.4.0":
-        with pytest.raises(PolicyError, match="floor of release" if archive.release == "0.3.0" else "no cap and no"):
-            client.impute_genes(run_id, genes)
-        genes = []
-    else:
+    with pytest.raises(PolicyError, match="no cap and no" if archive.release < "0.3.0" else "floor of a release"):
         client.impute_genes(run_id, genes)
-    result = load_result(archive.get_node_directory("protein"), run_id)
-    assert list(result.obsm.get("match_imputed", ())) == genes
+    assert "match_imputed" not in load_result(archive.get_node_directory("protein"), run_id).obsm
 
 
 def prepare_datasets(archive):
@@ -108,7 +103,7 @@ def test_only_a_dataset_with_the_floors_of_0_3_0_gets_a_successor_at_the_start(a
 
 
 def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archive, client):
-    superseded_sides = () if archive.release in ("0.3.0", "0.5.0") else SIDES  # These have the present rules.
+    superseded_sides = () if archive.release == "0.3.0" else SIDES  # Its successors have the present rules.
     if archive.release >= "0.3.0":
         status = client.wait_for_run(client.submit_run(*SIDES).run_id, timeout_seconds=TIMEOUT_SECONDS)
         assert status.state == "succeeded", status.reason
@@ -176,16 +171,14 @@ def test_export_names_the_lost_releases_until_they_are_repeated(archive, client,
     run_command("site", "export", *options, "--accept-lost-releases")
     assert "lost_releases" in anndata.read_h5ad(tmp_path / "result.h5ad").uns["match"]
 
-    genes, releases_genes = [gene for _, gene in archive.links], archive.release >= "0.4.0"
-    for names in (genes[:3], genes[2:5]) if releases_genes else ():
-        client.impute_genes(run_id, names)
     client.transfer_labels(run_id, "gaps")
     with pytest.raises(InputError, match=r" 1 release\(s\) of labels"):
         load_result(directory, run_id)
     client.transfer_labels(run_id, "label")
-    result = load_result(directory, run_id, accept_lost_releases=not releases_genes)
+    result = load_result(directory, run_id, accept_lost_releases=True)  # Its dataset releases no further genes.
     assert result.obs["match_label"].notna().any()
-    assert ("lost_releases" in result.uns["match"]) != releases_genes
+    assert "of genes" in result.uns["match"]["lost_releases"]
+    assert "of labels" not in result.uns["match"]["lost_releases"]
 
 
 def is_mirrored(directory, name):

@@ -137,7 +137,7 @@ def test_fold_changes_of_linked_genes_and_markers_agree(cluster, client, tmp_pat
     table = pd.read_csv(tmp_path / "table.csv", index_col=["label", "feature"])
     pd.testing.assert_frame_equal(table, client.load_atlas_fold_changes("immune", genes=genes, markers=markers), False)
     changes = table["log2_fold_change"].unstack()
-    assert all(f"{label}: {feature} +" in output for label, feature in changes.idxmax(axis=1).items())
+    assert all(f"{label}: {row.idxmax()} {row.max():+.1f}" in output for label, row in changes.iterrows())
     assert np.median([changes[gene].corr(changes[f"{marker}_protein"]) for marker, gene in get_links()[:10]]) > 0.7
 
 

@@ -1,10 +1,13 @@
 """A real tumour pair under the donor floor, with secrets whose noise misleads the support."""
 
+from contextlib import nullcontext
+
 import numpy as np
 import pytest
 
 from fedmatch.lineages.unmatched import read_unmatched_shares
 from tests.method.tissues import TUMOUR, match_tissues
+from tests.site.earlier_rules import use_rules_of_0_5
 
 
 def draw_secret(*seed):
@@ -20,17 +23,19 @@ def proteins(tissues):
     ]
 
 
-@pytest.fixture(scope="module")
-def rna(tissues):
+@pytest.fixture(scope="module", params=[use_rules_of_0_5, nullcontext])
+def rna(tissues, request):
     def select_third(cells):
         return cells[np.random.default_rng(0).integers(0, 3, len(cells)) == 1]
 
-    return tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR, select_third, site_secret=draw_secret(5, 1))
+    with request.param():
+        return tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR, select_third, site_secret=draw_secret(5, 1))
 
 
 def test_a_gene_that_the_floor_withholds_is_no_evidence_against_the_partners_tumour(proteins, rna):
+    """The pools of release 0.5.0 withhold the gene. The present ones keep a part of it."""
     row = rna.dataset.linkable_features.index("KRT6B")
-    assert not rna.dataset.linkable_values[row, : rna.dataset.shared_metacell_count].any()
+    assert rna.dataset.linkable_values[row, : rna.dataset.shared_metacell_count].any() != rna.dataset.has_outdated_pools
     reports = match_tissues(proteins[0], rna).reports
     assert reports[-1].failure is None
     assert read_unmatched_shares(reports)["protein"].unsupported < 0.02

@@ -27,14 +27,17 @@ from fedmatch.protocol.records import Signed
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.releases.levels import compute_level_factors
+from fedmatch.releases.profiles import compute_profiles
 from fedmatch.site.atlas_export import load_atlas
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.atlas_releases import PLAIN_TABLES, AtlasDataset, PlainSummary
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.storage.atlases import create_alignment_store
+from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.results import load_stored_result
+from fedmatch.site.storage.sender import DatasetSender
 from fedmatch.transport.servers import ServerPool
 from tests.atlas.consortium import complete_atlas, wait_for_status
 from tests.privacy.cohorts import (
@@ -140,6 +143,17 @@ def list_entries(consortium, kind, atlas_name):
     return [entry for entry in entries if entry.kind == kind and entry.content["atlas"] == atlas_name]
 
 
+def add_flagged_genes(rows, layout, dataset):
+    """The map omits the flagged values, but the partner's profiles have them, so the estimates use them too."""
+    registration = next(item for item in list_all_registrations(layout) if item.info.digest == dataset.digest)
+    genes = [*GENES, *LINKED_GENES, *PRIVATE_GENES]
+    sender = DatasetSender(layout, registration, dataset, is_dry_run=True)
+    profiles, columns = compute_profiles(sender, dataset, genes), rows.var_names.get_indexer(genes)
+    means = np.where(np.ptp(profiles.means, axis=0) > 0, profiles.means, np.nan)
+    np.testing.assert_array_equal(rows.X[:, columns], np.where(profiles.is_distorted, np.nan, means))
+    rows.X[:, columns] = means
+
+
 def observe_version(consortium, name, cells):
     (run,), key = complete_atlas(consortium.client, name).runs, get_newest_key(consortium, name)
     genes = [*GENES, *LINKED_GENES, *PRIVATE_GENES, *ABSENT_GENES]
@@ -148,6 +162,7 @@ def observe_version(consortium, name, cells):
     result = load_stored_result(consortium.directory / SENDER, run.run_id)
     dataset, shared = result.dataset, slice(result.dataset.shared_metacell_count)
     assert dataset.read_cell_names().to_pylist() == cells.obs_names.tolist()
+    add_flagged_genes(rows, load_layout(consortium.directory / SENDER), dataset)
     populations, members = np.array(dataset.metacell_populations), get_contributors(dataset)
     means = dataset.linkable_values[:][list(map(dataset.linkable_features.index, LINKED_GENES)), shared].T
     centered = dataset.metacell_components[shared] - result.arrays["embedding_mean"]

@@ -19,6 +19,7 @@ import pytest
 from fedmatch.arrays import decode_arrays
 from fedmatch.atlas.populations import MapQuery, compute_table
 from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.preparation.distortion import DistortionCheck
 from fedmatch.numerics.embedding import DIMENSION_COUNT
 from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.protocol.spec import SIDES
@@ -65,7 +66,10 @@ class Version:
         self.cells, self.dataset = cells, open_dataset(layout, registration.info.digest)
         self.create_sender = partial(DatasetSender, layout, registration)
         self.sender = self.create_sender(self.dataset)
-        self.tables = {table: self.release_table(table) for table in TABLES}
+        self.flags = self.sender.pool_genes(GENES).is_distorted.T.astype(int)
+        # A map omits the flagged values, but the partner receives them, so the estimates use all of them.
+        with mock.patch.object(DistortionCheck, "flag_populations", return_value=np.zeros(len(self.flags), bool)):
+            self.tables = {table: self.release_table(table) for table in TABLES}
         self.labels = self.tables["profiles"].index
 
     def release_profiles(self, pair_metacells):
@@ -191,6 +195,21 @@ def test_no_row_or_axis_is_the_profile_of_a_donor(case, table):
     versions, expectation = case
     with expectation():
         check_figures(correlation=(score_donors(versions, table), MAX_CORRELATION))
+
+
+@pytest.mark.parametrize("side", SIDES)
+def test_flags_describe_no_donor(get_versions, side):
+    """A flag has no direction, so it is also compared with the size of a deviation."""
+    versions, correlations = get_versions(side, 3), []
+    estimates = [row for version in versions for row in version.flags if np.ptp(row)]
+    assert estimates
+    for summarize in (np.max, np.sum):
+        summaries = [summarize(version.flags, axis=0) for version in versions]
+        estimates += [*summaries, *np.diff(summaries, axis=0)]
+    donors = versions[1].cells.obs["donor_index"]
+    for deviation in (compute_deviation(versions[1].cells, donors == donor) for donor in donors.unique()):
+        correlations += [abs(correlate(item, truth)) for item in estimates for truth in (deviation, abs(deviation))]
+    check_figures(correlation=(max(correlations), MAX_CORRELATION))
 
 
 def test_best_row_exceeds_the_limit_without_equal_weights(unequal_versions):

@@ -74,7 +74,6 @@ def test_noise_cannot_be_averaged_over_renamed_donors(tmp_path):
     check_figures(profile_correlation=(correlate(np.mean(differences, axis=0), deviation), MAX_CORRELATION))
 
 
-@expect_disclosure("a gene that one donor dominates reads as absent in that donor's meta-cells")
 @pytest.mark.parametrize("estimate", ["axis", "zero_counts"])
 def test_suppressed_means_do_not_describe_a_donor_with_half_of_many_metacells(tmp_path, estimate):
     """Of 64 cohorts, this one has the most suppressed means. See journal/bugs/dominated-pools.md."""

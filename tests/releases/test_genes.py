@@ -6,6 +6,7 @@ import anndata
 import h5py
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedmatch.arrays import decode_arrays, encode_arrays
 from fedmatch.datasets.floors import PooledFeatures
@@ -132,9 +133,18 @@ def test_genes_of_an_earlier_version_keep_their_zeros_and_are_unassessed(site):
     np.testing.assert_array_equal(values[:, 1:], np.tile([0, np.nan], (len(pairs), 1)))
 
 
+@pytest.mark.parametrize(("version", "expected"), [(4, ["gene0"]), (5, [])])
+def test_usable_genes_of_release_0_5_keep_their_status_and_are_named(site, version, expected):
+    request, pairs = create_request("gene0", "absent"), np.arange(site.dataset.shared_metacell_count)
+    content = replace(compute_release(request, site.sender, site.dataset, {"pair_metacells": pairs}), version=version)
+    apply_releases([ReceivedRelease(request, lambda: content)], None, fields := ReleasedFields())
+    assert [quality.status for quality in fields.gene_qualities.values()] == ["usable", "withheld"]
+    assert fields.unchecked_names == expected
+
+
 @pytest.mark.parametrize(
     ("edits", "version"),
-    [({}, 3), ({"is_suppressed": [2]}, 4), ({"predictabilities": [11]}, 4), ({"predictabilities": [1, 1]}, 4)],
+    [({}, 4), ({"is_suppressed": [2]}, 5), ({"predictabilities": [11]}, 5), ({"predictabilities": [1, 1]}, 5)],
 )
 def test_content_with_another_version_or_finer_measures_is_rejected(site, edits, version):
     request, report = create_request("gene0"), SimpleNamespace(pair_count=50)

@@ -20,3 +20,8 @@ def use_earlier_rules():
 def use_rules_of_0_4():
     """Return a context manager in which every preparation has the rules of release 0.4.0."""
     return patch.object(prepare, "_select_rules", lambda write_arrays, _: write_arrays(Rules.RELEASE_0_4))
+
+
+def use_rules_of_0_5():
+    """Return a context manager in which every preparation has the rules of release 0.5.0."""
+    return patch.object(prepare, "_select_rules", lambda write_arrays, _: write_arrays(Rules.RELEASE_0_5))

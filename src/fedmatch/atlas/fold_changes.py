@@ -1,33 +1,52 @@
 """Descriptive fold changes between the labels of an atlas's map. docs/atlas.md says why they have no p-value."""
 
+import warnings
+
 import anndata
 import numpy as np
 import pandas as pd
 
+from fedmatch.arrays import Array
+from fedmatch.datasets.floors import RESOLVED_PEAK_SHARE
 from fedmatch.errors import InputError
+from fedmatch.protocol.text import escape_text
 
-_PSEUDOCOUNT = 0.01
-"""The pseudocount on the normalised scale. It bounds the ratio of a feature that one of the groups lacks."""
+_MIN_PSEUDOCOUNT = 0.01
+"""On the normalised scale. A feature's resolution is added to it, because a lower mean may be withheld, not absent."""
+
+
+def _average_rows(values: Array, weights: Array) -> Array:
+    """Return the mean for each row of `weights`; NaN if the missing `values` could move it beyond the resolution."""
+    shares = weights / weights.sum(axis=1, keepdims=True)
+    known_shares = shares @ ~np.isnan(values)
+    return shares @ np.nan_to_num(values) / np.where(known_shares >= 1 - RESOLVED_PEAK_SHARE, known_shares, np.nan)
 
 
 def _compare_labels(rows: anndata.AnnData, reference: str | None) -> pd.DataFrame:
-    """Return the means of each label and of its reference, for the labelled `rows` of one dataset."""
+    """Return the means of each label and of its reference, for the `rows` of one dataset."""
     codes, labels = pd.factorize(rows.obs["label"].astype(object))
     weights = (codes == np.arange(len(labels))[:, None]) * rows.obs["share"].to_numpy(np.float64)
     if reference is None:
         reference_weights = weights.sum(axis=0) - weights
     else:
         reference_weights = np.outer(labels != reference, weights[labels == reference].sum(axis=0))
-    is_compared, has_values = reference_weights.any(axis=1), ~np.isnan(rows.X[0])
-    values = np.asarray(rows.X)[:, has_values]
-    columns = {
-        name: (item[is_compared] / item[is_compared].sum(axis=1, keepdims=True) @ values).ravel()
-        for name, item in {"mean": weights, "reference_mean": reference_weights}.items()
-    }
-    index = pd.MultiIndex.from_product([labels[is_compared], rows.var_names[has_values]], names=["label", "feature"])
-    table = pd.DataFrame(columns, index)
-    positive_means = table.where(table >= 0) + _PSEUDOCOUNT  # Z-scores have no ratio.
-    return table.assign(log2_fold_change=np.log2(positive_means["mean"] / positive_means["reference_mean"]))
+    is_compared, values = reference_weights.any(axis=1), np.asarray(rows.X)
+    means, reference_means = (_average_rows(values, item[is_compared]) for item in (weights, reference_weights))
+    pseudocounts = _MIN_PSEUDOCOUNT + RESOLVED_PEAK_SHARE * np.nan_to_num(values).max(axis=0)
+    changes = np.log2((means + pseudocounts) / (reference_means + pseudocounts))
+    columns = {"mean": means.ravel(), "reference_mean": reference_means.ravel(), "log2_fold_change": changes.ravel()}
+    index = pd.MultiIndex.from_product([labels[is_compared], rows.var_names], names=["label", "feature"])
+    return pd.DataFrame(columns, index).dropna()
+
+
+def _list_uncentered_datasets(data: anndata.AnnData) -> list[str]:
+    """Z-scores have no ratio. A map of a release before 0.6.0 lacks `is_centered`, so only its values show them."""
+    is_centered = (np.asarray(data.X) < 0).any(axis=1) | np.asarray(data.obs.get("is_centered", False))
+    centered = list(data.obs["dataset"][is_centered].unique())
+    if centered:
+        message = f"fold changes omit {', '.join(centered)}: centred values, such as z-scores, have no ratio"
+        warnings.warn(escape_text(message), stacklevel=3)
+    return [name for name in data.obs["dataset"].unique() if name not in centered]
 
 
 def compute_fold_changes(data: anndata.AnnData, reference: str | None = None) -> pd.DataFrame:
@@ -44,18 +63,21 @@ def compute_fold_changes(data: anndata.AnnData, reference: str | None = None) ->
     -------
     DataFrame
         By label and feature, with the largest fold change of each label first. Each dataset that has the feature and
-        both groups is compared on its own. ``log2_fold_change``, ``mean`` and ``reference_mean`` are averages over the
-        ``dataset_count`` datasets, and ``min_log2_fold_change`` and ``max_log2_fold_change`` give their range.
+        both groups is compared on its own, unless it has centred values. ``log2_fold_change``, ``mean`` and
+        ``reference_mean`` are averages over the ``dataset_count`` datasets, and ``min_log2_fold_change`` and
+        ``max_log2_fold_change`` give their range.
     """
     if not {"dataset", "label", "share"}.issubset(data.obs) or not data.n_vars:
         raise InputError("fold changes need an atlas's map with genes or markers")
     labels = sorted(data.obs["label"].dropna().unique())
     if reference is not None and reference not in labels:
         raise InputError(f"the map has no label {reference!r}; it has: {', '.join(map(repr, labels))}")
-    datasets = data.obs["dataset"].where(data.obs["label"].notna())
-    tables = [_compare_labels(data[datasets == name], reference) for name in datasets.dropna().unique()]
+    tables = [_compare_labels(data[data.obs["dataset"] == name], reference) for name in _list_uncentered_datasets(data)]
     if not (tables := [table for table in tables if len(table)]):
-        raise InputError("no dataset of the map has values of its genes or markers in two labels to compare")
+        raise InputError(
+            "no dataset of the map has uncentred values of its genes or markers in two labels to compare; the floors "
+            "may withhold them, and a site with z-scores has to prepare its counts or their logarithms"
+        )
     groups = pd.concat(tables).groupby(level=["label", "feature"])
     table = groups.agg(
         log2_fold_change=("log2_fold_change", "mean"),

@@ -57,6 +57,7 @@ def _describe_rows(
         "share": arrays["shares"],
         "population": arrays["populations"],
         "is_metacell": arrays["is_metacell"],
+        "is_centered": (arrays["means"] < 0).any(),
     }
     return pd.DataFrame(columns, [f"{name}{separator}{index}" for index in range(len(arrays["shares"]))]), omitted
 
@@ -85,7 +86,7 @@ def build_map(
         suffix = MARKER_SUFFIX * (item.side == "protein")
         columns = variables.index.get_indexer([feature + suffix for feature in features[name]])
         means[start : start + len(frame), columns] = arrays["means"]
-        if absent := [f for f, is_nan in zip(features[name], np.isnan(arrays["means"][0]), strict=True) if is_nan]:
+        if absent := [features[name][index] for index in np.flatnonzero(np.isnan(arrays["means"]).all(axis=0))]:
             messages.append(f"{name} lacks {', '.join(absent)}, or its floors withhold that")
         if item.request.table == "metacells" and not arrays["is_metacell"][0]:
             messages.append(f"{name} has sent populations, because its policy lacks atlas_metacells = true")
@@ -94,7 +95,7 @@ def build_map(
         messages.append(f"the label map omits these labels: {', '.join(map(repr, sorted(omitted_labels)))}")
     messages += [f"{run.pair}: {text}" for run in status.runs for text in (run.warning, run.notice) if text]
     observations = pd.concat(frames)
-    text_columns = observations.columns.drop(["share", "population", "is_metacell"])
+    text_columns = observations.columns.drop(["share", "population", "is_metacell", "is_centered"])
     observations = observations.astype(dict.fromkeys(text_columns, "category"))
     description = {"name": header.name, "researcher": header.researcher, "version": header.version}
     description |= {

@@ -17,7 +17,7 @@ from fedmatch.protocol.atlas import MapTable
 from fedmatch.protocol.messages import MAX_MESSAGE_BYTES
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.releases.gene_quality import SharedPopulations
-from fedmatch.releases.genes import convert_values, find_gene_names
+from fedmatch.releases.genes import check_floors, convert_values, find_gene_names
 from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, Sender
 from fedmatch.releases.levels import compute_level_factors
 from fedmatch.releases.profiles import compute_profiles
@@ -56,23 +56,21 @@ def _find_features(dataset: PreparedDataset, names: Sequence[str]) -> list[str |
 def _read_means(dataset: PreparedDataset, sender: Sender, names: Sequence[str], has_metacells: bool) -> Array:
     """Return float32[population or meta-cell, feature].
 
-    A feature is NaN if it is absent, or if the floors leave so little of it that its means would read as no expression.
+    A feature is NaN if it is absent or withheld, and in each population in which the floors distort it.
     """
+    if names:
+        check_floors(dataset)
     shared, features = SharedPopulations.read_dataset(dataset), _find_features(dataset, names)
     means = np.full((len(shared.indices if has_metacells else shared.sizes), len(names)), np.nan, np.float32)
     if not (found := list(filter(None, features))):
         return means
-    if dataset.side == "protein":  # Its stored pool means need no pass over the cells.
-        rows = (dataset.linkable_features.index(name) for name in found)
-        vectors = (dataset.linkable_values[row : row + 1][0, : len(shared.indices)] for row in rows)
-        values = np.column_stack([vector if has_metacells else shared.sum_values(vector)[0] for vector in vectors])
-        values, is_suppressed = values * compute_level_factors(dataset, found), np.zeros(len(found), bool)
-    elif has_metacells:
+    if has_metacells:
         pooled = sender.pool_genes(found)
-        values, is_suppressed = pooled.values.T * compute_level_factors(dataset, found), pooled.is_suppressed
+        values, is_distorted = pooled.values.T * compute_level_factors(dataset, found), pooled.is_distorted.T
+        is_distorted = is_distorted[shared.indices]
     else:
-        values, is_suppressed, _ = compute_profiles(sender, dataset, found)
-    values[:, is_suppressed | (values == values[:1]).all(axis=0)] = np.nan
+        values, is_distorted, _ = compute_profiles(sender, dataset, found)
+    values[is_distorted | (values == values[:1]).all(axis=0)] = np.nan
     means[:, list(map(bool, features))] = values
     return means
 
@@ -101,7 +99,7 @@ def compute_table(
     if query.label_column:
         labels, label_names = _label_groups(groups, sender.label_column(query.label_column))
     if query.table == "profiles":  # The name of a withheld gene would show that the source has it.
-        columns = np.flatnonzero(~np.isnan(means[0]))
+        columns = np.flatnonzero(~np.isnan(means).all(axis=0))
         means, feature_names = means[:, columns], tuple(query.features[column] for column in columns)
     arrays |= {"labels": labels, "means": means}
     return ReleaseContent(encode_arrays(arrays), label_names, feature_names=feature_names)

@@ -13,6 +13,8 @@ MIN_CONTRIBUTOR_COUNT = 3
 """With two contributors, whoever knows one cell's value can subtract it and get the other's."""
 MAX_SHIFTED_BACKGROUND = 0.5
 """A nonzero background below this can be a zero count that centring or a batch correction has shifted."""
+RESOLVED_PEAK_SHARE = 0.1
+"""Released means do not resolve differences under this share of a feature's highest population mean."""
 
 
 class Floors(msgspec.Struct, frozen=True):
@@ -31,8 +33,13 @@ class PooledFeatures(NamedTuple):
     """float32[feature, shared meta-cell]: the pool means."""
     deviations: Array
     """float32: the standard deviation of the shared cells' capped values, with the background for suppressed ones."""
-    is_suppressed: Array
-    """bool: the feature has a valid pool, but the pool means keep little of its signal, or one donor dominates that."""
+    is_distorted: Array
+    """bool[feature, shared population]: the flags of `DistortionCheck`. A withheld feature has none."""
+
+    @property
+    def is_suppressed(self) -> Array:
+        """Whether each feature is distorted anywhere. A cell's imputed value mixes several populations."""
+        return np.logical_or.reduce(self.is_distorted, axis=1)
 
 
 class LineageFloor(msgspec.Struct, frozen=True):

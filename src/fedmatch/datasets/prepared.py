@@ -162,6 +162,11 @@ class PreparedDataset:
     """Only format version 2 stores it, and nothing uses it."""
     metacell_clusters: Array | None = None
     """int32[shared meta-cell]: the clusters of the noise. None if `noise_secret` is empty."""
+    pool_lineages: Array | None = None
+    """uint8[shared meta-cell]: the lineage within which it is pooled. `metacell_lineages` is called on the pool means.
+
+    None without a donor floor, and if a release up to 0.5.0 prepared it.
+    """
     metacell_lineages: Array | None = None
     """uint8[meta-cell]: an index into `lineages.names.CALL_NAMES`."""
     metacell_lineage_masks: Array | None = None
@@ -198,6 +203,11 @@ class PreparedDataset:
     def has_weak_floors(self) -> bool:
         """Whether it has the donor floor of release 0.3.0."""
         return self.format_version >= 3 and self.floors.min_donor_count > 1 and not self.has_strict_floors
+
+    @property
+    def has_outdated_pools(self) -> bool:
+        """Whether it has the donor floor of a release up to 0.5.0, whose pools join lineages and can show a donor."""
+        return self.floors.min_donor_count > 1 and "pool_lineages" not in self.checksums
 
     @property
     def mixed_lineages(self) -> tuple[str, ...]:

@@ -13,7 +13,7 @@ from fedmatch.protocol.versions import compute_digest
 MAX_GENE_COUNT = 100
 """The most names of a request. It keeps the genes of 500,000 pairs within the message size limit."""
 
-CONTENT_VERSION = 4
+CONTENT_VERSION = 5
 """Fixes how a stored release is exported. Releases up to 0.4.0 stored no version."""
 
 ReleaseKind = Annotated[str, msgspec.Meta(pattern=r"^[\w-]{1,64}\Z")]

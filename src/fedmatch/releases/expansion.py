@@ -73,6 +73,6 @@ def add_columns(
         if columns := sorted({indices[matches[0]] for matches in found.values() if matches}):
             profiles[:, column] = sum_rows(sharpened[:, columns]) / len(columns)
             is_suppressed, step_count = 2 * bits[columns].sum() > len(columns), steps[columns].sum() // len(columns)
-            fields.gene_qualities[name] = assess_gene(False, is_suppressed, step_count)
+            fields.add_quality(name, assess_gene(False, is_suppressed, step_count), content.version)
     for batch in list_ranges(len(names), MAX_GENE_COUNT):
         fields.imputers.append(Imputer(names[batch], partial(_impute_values, arrays, profiles[:, batch])))

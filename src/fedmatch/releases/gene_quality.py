@@ -16,12 +16,14 @@ from fedmatch.numerics.linear_algebra import sum_rows
 from fedmatch.numerics.vectors import freeze_array
 
 PREDICTABILITY_STEP_COUNT = 10
+MIN_CHECKED_VERSION = 5
+"""The first content version whose flags compare each population's released mean with the measured one."""
 _MIN_PREDICTABILITY = 0.2
 _MAX_NAMED_COUNT = 200
 USABLE, UNASSESSED = "usable", "unassessed"
 _DESCRIPTIONS = {
     "withheld": "NaN, because too few cells or donors express them, they do not vary, or they were not sent",
-    "suppressed": "too low, because the privacy floors remove most of their signal",
+    "suppressed": "too low or too high in some populations, because the privacy floors distort them",
     "poorly_predicted": "mostly noise, because they hardly differ between the sender's populations",
     UNASSESSED: "not assessed, because they arrived before release 0.5.0; request them again",
 }
@@ -95,6 +97,13 @@ def join_names(names: Sequence[str]) -> str:
     """An export of all profiles can have thousands."""
     omitted_count = len(names) - _MAX_NAMED_COUNT
     return ", ".join(names[:_MAX_NAMED_COUNT]) + f" and {omitted_count:,} more" * (omitted_count > 0)
+
+
+def describe_unchecked_genes(names: Sequence[str], noun: str) -> str:
+    return (
+        f"these imputed {noun} are marked as usable by release 0.5.0, whose donor floor could move them to another "
+        f"lineage or erase them in one; request them again: {join_names(names)}"
+    )
 
 
 def describe_unusable_genes(qualities: Mapping[str, GeneQuality], noun: str = "genes") -> str | None:

@@ -42,6 +42,7 @@ POLICY_KEYS: tuple[str, ...] = ("released_genes",)
 IS_ORDERED = False
 _MAX_VALUE = float(np.finfo(np.float16).max)
 _MIN_FORMAT_VERSION = 3
+_MIN_ASSESSED_VERSION = 4
 _MAX_SMALL_GENE_COUNT = 10
 _METACELLS_PER_NEIGHBOR = 40
 """Keeps the neighbourhoods of a small dataset smaller than its lineages."""
@@ -80,10 +81,10 @@ def check_floors(dataset: PreparedDataset) -> None:
             f"the run's dataset has format version {dataset.format_version}, whose gene means have no cap and no "
             "noise; once the site has prepared it again, submit a new run and impute the genes for that"
         )
-    if dataset.has_weak_floors:
+    if dataset.has_outdated_pools:
         raise PolicyError(
-            "the run's dataset has the donor floor of release 0.3.0, under which one donor can dominate a gene's mean "
-            "and the noise can erase a gene; submit a new run on its successor and impute the genes for that"
+            "the dataset has the donor floor of a release before 0.6.0, whose means can show a donor and move a gene "
+            "to another lineage; once the site has prepared it again, submit a new run or update the atlas"
         )
 
 
@@ -119,7 +120,8 @@ def convert_values(values: Array) -> Array:
 def _pool_genes(sender: Sender, dataset: PreparedDataset, genes: Sequence[str]) -> PooledFeatures:
     """A gene that the dataset lacks is pooled like one that no cell expresses."""
     names, shape = find_gene_names(dataset.feature_names, genes), (len(genes), dataset.shared_metacell_count)
-    pooled = PooledFeatures(np.zeros(shape, np.float32), np.zeros(len(genes), np.float32), np.zeros(len(genes), bool))
+    flags = np.zeros((len(genes), len(np.unique(dataset.metacell_populations[: shape[1]]))), bool)
+    pooled = PooledFeatures(np.zeros(shape, np.float32), np.zeros(len(genes), np.float32), flags)
     if found := list(filter(None, names)):
         for array, values in zip(pooled, sender.pool_genes(found), strict=True):
             array[list(map(bool, names))] = values
@@ -156,9 +158,9 @@ def is_valid_content(request: ReleaseRequest, content: ReleaseContent, pair_coun
     )
 
 
-def _read_qualities(release: ReceivedRelease) -> list[GeneQuality]:
-    if (content := release.read_content()).version < CONTENT_VERSION:
-        return [GeneQuality(UNASSESSED, np.nan)] * len(release.request.names)
+def _read_qualities(content: ReleaseContent, gene_count: int) -> list[GeneQuality]:
+    if content.version < _MIN_ASSESSED_VERSION:
+        return [GeneQuality(UNASSESSED, np.nan)] * gene_count
     arrays = decode_arrays(content.arrays)
     is_withheld = np.isnan(arrays["values"][0])
     return list(map(assess_gene, is_withheld, arrays["is_suppressed"], arrays["predictabilities"].tolist()))
@@ -197,8 +199,11 @@ def apply_releases(releases: Sequence[ReceivedRelease], cells: ReceiverCells, fi
         name: (release, index) for release in reversed(releases) for index, name in enumerate(release.request.names)
     }
     names, get_landmarks = choose_column_names(list(origins)), cache(partial(find_landmarks, cells))
-    qualities = {release: _read_qualities(release) for release in releases}
+    qualities, versions = {}, {}
+    for release in releases:
+        content = release.read_content()
+        qualities[release], versions[release] = _read_qualities(content, len(release.request.names)), content.version
     for name, (release, index) in zip(names, origins.values(), strict=True):
-        fields.gene_qualities[name] = qualities[release][index]
+        fields.add_quality(name, qualities[release][index], versions[release])
     for columns in list_ranges(len(names), MAX_GENE_COUNT):
         fields.imputers.append(_create_imputer(names[columns], list(origins.values())[columns], get_landmarks))

@@ -11,7 +11,7 @@ from fedmatch.datasets.floors import PooledFeatures
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
-from fedmatch.releases.gene_quality import GeneQuality
+from fedmatch.releases.gene_quality import MIN_CHECKED_VERSION, USABLE, GeneQuality
 from fedmatch.releases.selection import NO_SELECTION, FeatureSelection
 
 _Result = TypeVar("_Result")
@@ -143,6 +143,13 @@ class ReleasedFields:
     """The qualities by the name of each gene or marker with a profile, whether it is selected or not."""
     missing_set_members: dict[str, list[str]] = field(default_factory=dict)
     """By the column of each gene set, its genes without a profile."""
+    unchecked_names: list[str] = field(default_factory=list)
+    """The imputed columns that are usable by a content version whose flags missed distorted populations."""
+
+    def add_quality(self, name: str, quality: GeneQuality, content_version: int) -> None:
+        self.gene_qualities[name] = quality
+        if quality.status == USABLE and content_version < MIN_CHECKED_VERSION:
+            self.unchecked_names.append(name)
 
 
 class Kind(Protocol):

@@ -27,6 +27,8 @@ from fedmatch.releases.label_model import compute_probabilities, fit_label_model
 
 POLICY_KEYS: tuple[str, ...] = ("released_labels", "cell_columns")
 IS_ORDERED = True
+_MIN_MODEL_VERSION = 4
+"""The first content version whose scores come from `label_model`."""
 """The newest column becomes `match_label`."""
 
 
@@ -100,7 +102,7 @@ def _create_scorer(version: int, arrays: Arrays, pair_codes: Array, cells: Recei
     if "shares" in arrays:  # Version 1 also sent the label's share of the sender's pool, in percent.
         shares = np.append(arrays["shares"], np.uint8(0)).astype(np.float32)
         return lambda chunk, _: shares[chunk.pairs] / 100 * chunk.scores
-    if version < CONTENT_VERSION:
+    if version < _MIN_MODEL_VERSION:
         return _fit_agreement(pair_codes, cells)
     coefficients = fit_label_model(pair_codes, cells)
     return lambda chunk, codes: np.sqrt(compute_probabilities(coefficients, chunk.embedding, codes) * chunk.scores)

@@ -30,25 +30,26 @@ from fedmatch.releases.levels import compute_level_factors
 
 class Profiles(NamedTuple):
     means: Array
-    """float32[shared population, feature]"""
-    is_suppressed: Array
+    is_distorted: Array
+    """Both are indexed by shared population and feature."""
     predictabilities: Array
 
 
 def compute_profiles(sender: Sender, dataset: PreparedDataset, names: Sequence[str]) -> Profiles:
     """Return the profiles of the genes or markers `names`. They depend on no run and no other feature."""
     shared = SharedPopulations.read_dataset(dataset)
-    record_type = np.dtype([("means", "<f4", len(shared.sizes)), ("is_suppressed", "?"), ("predictability", "u1")])
+    shape = (len(shared.sizes),)
+    record_type = np.dtype([("means", "<f4", shape), ("is_distorted", "?", shape), ("predictability", "u1")])
 
     def summarize_feature(pooled: PooledFeatures) -> bytes:
         means, sums = shared.sum_values(pooled.values[0])
         predictability = compute_predictabilities(sums[None], pooled.deviations, shared)[0]
-        return np.array((means, pooled.is_suppressed[0], predictability), record_type).tobytes()
+        return np.array((means, pooled.is_distorted[0], predictability), record_type).tobytes()
 
     summaries = sender.summarize_features(f"profiles {CONTENT_VERSION}", summarize_feature, names)
     records = np.frombuffer(b"".join(summaries), record_type)
-    means = records["means"].reshape(len(names), len(shared.sizes)).T * compute_level_factors(dataset, names)
-    return Profiles(means, records["is_suppressed"], records["predictability"])
+    means = records["means"].T * compute_level_factors(dataset, names)
+    return Profiles(means, records["is_distorted"].T, records["predictability"])
 
 
 def authorize_features(
@@ -75,7 +76,7 @@ def compute_release(
         raise ReleaseError("the floors withhold every allowed feature, or none varies between the matched populations")
     arrays = {
         "profiles": values[:, is_released],
-        "is_suppressed": profiles.is_suppressed[is_released].astype(np.uint8),
+        "is_suppressed": profiles.is_distorted[:, is_released].any(axis=0).astype(np.uint8),
         "predictabilities": profiles.predictabilities[is_released],
         "directions": normalize_rows(average_groups(scores, groups, len(populations))),
         "pair_counts": pair_counts.astype(np.int32),

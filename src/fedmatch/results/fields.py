@@ -16,7 +16,13 @@ from fedmatch.lineages.names import CALL_NAMES, UNKNOWN_INDEX
 from fedmatch.lineages.overlap import read_overlap
 from fedmatch.lineages.reasons import FILTERED, MATCHED, REASON_NAMES
 from fedmatch.lineages.unmatched import describe_unmatched_populations
-from fedmatch.releases.gene_quality import UNASSESSED, GeneQuality, describe_unusable_genes, join_names
+from fedmatch.releases.gene_quality import (
+    UNASSESSED,
+    GeneQuality,
+    describe_unchecked_genes,
+    describe_unusable_genes,
+    join_names,
+)
 from fedmatch.releases.interfaces import LabelField, ReceivedRelease
 from fedmatch.releases.kinds import apply_releases
 from fedmatch.releases.selection import NO_SELECTION, FeatureSelection
@@ -27,7 +33,7 @@ from fedmatch.results.stored import STATUS_NAMES, StoredResult
 from fedmatch.results.table import PAIR_COLUMN, Column
 from fedmatch.storage.limits import check_memory
 
-SITE_WARNING_KEYS = "filter_warning", "gene_warning", "gene_set_warning"
+SITE_WARNING_KEYS = "filter_warning", "gene_warning", "earlier_gene_warning", "gene_set_warning"
 """The warnings in `uns["match"]` that the run's record does not hold."""
 _MAX_UNMATCHED_SHARE = 0.25
 """A share of the cells that a filter selects. A larger share causes a warning."""
@@ -197,6 +203,8 @@ class ResultFields:
             self.description[f"imputed_{noun}"] = _tabulate_qualities(qualities)
             if warning := describe_unusable_genes(qualities, noun):
                 self.description["gene_warning"] = warning
+        if self._released.unchecked_names:
+            self.description["earlier_gene_warning"] = describe_unchecked_genes(self._released.unchecked_names, noun)
         if profile_qualities:
             self.description["profiles"] = _tabulate_qualities(profile_qualities)
         if warning := _describe_missing_members(self._released.missing_set_members):

@@ -39,6 +39,11 @@ def compute_additions(values, clusters, donors, background, normals, signs):
     variances = np.square(values - by_stratum.transform("mean")).groupby(clusters).transform("mean")
     levels = np.maximum(means - background, 0)
     gains = deviations.groupby(donors).transform("sum") / levels.groupby(donors).transform("sum")
+    joint_gains = gains.fillna(0)
+    for _ in range(3):
+        mean_gains = (joint_gains * weights / counts).groupby(clusters).transform("sum")
+        totals = (deviations + mean_gains * levels).groupby(donors).transform("sum")
+        joint_gains = (totals / levels.groupby(donors).transform("sum")).fillna(0)
     residuals = deviations - gains.fillna(0) * levels
     errors = (residuals / (1 + counts * residuals**2 / (9 * variances))).fillna(0)
     donor_weights = np.bincount(donors, weights / counts * values.groupby(clusters).transform("size")) / len(values)
@@ -51,6 +56,8 @@ def compute_additions(values, clusters, donors, background, normals, signs):
         weight, effect = shares.mean(), gains.fillna(0)[rows].mean() * np.minimum(levels, 2 * levels[rows].mean())
         offsets += effect * (weight - shares + 2 * normals[donor] * (weight / (1 - weight) - shares / (1 - shares)))
         offsets += effect * 2 * scaled_signs[donor] * weight / (1 - weight)
+        remainder = (joint_gains - gains.fillna(0))[rows].mean() * np.minimum(levels, 2 * levels[rows].mean())
+        offsets += remainder * (weight - shares) * (1 + 2 * normals[donor])
     return (offsets - deviations).to_numpy()
 
 

@@ -1,6 +1,9 @@
 import numpy as np
 import pytest
 
+from fedmatch.datasets.preparation.blocks import compress_matrix
+from fedmatch.datasets.preparation.pooling import average_features, create_membership
+from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.datasets.sources.formats import open_source
 from tests.datasets.preparation.fixtures import (
@@ -55,7 +58,9 @@ def test_every_value_is_the_background_or_the_mean_of_a_valid_pool(tmp_path, val
         for value, rows in list_pools(dataset, feature):
             if value != dataset.feature_backgrounds[feature]:
                 pool_counts[feature] += 1
-                signals = np.bincount(contributors[rows], raw[rows, feature])
+                # Under a donor floor, a bright cell does not suppress its pool: the mean reads only its capped value.
+                pooled = raw[rows, feature] if min_donor_count == 1 else cap_values(raw[rows, feature])
+                signals = np.bincount(contributors[rows], pooled)
                 if min_donor_count == 1:
                     assert value == pytest.approx(cap_values(values[rows, feature]).mean(), abs=1e-5)
                 assert np.count_nonzero(signals) >= 3
@@ -64,6 +69,29 @@ def test_every_value_is_the_background_or_the_mean_of_a_valid_pool(tmp_path, val
     assert pool_counts[SINGLE] == 0
     assert (pool_counts[PRIVATE] == 0) == (min_donor_count > 1)
     assert pool_counts[OUTLIER] > 200
+
+
+def average_metacells(values, donors, lineages):
+    """Return the noiseless means of two neighbouring meta-cells with half of the cells each."""
+    rows, blocks = np.arange(len(values)), [(slice(len(values)), compress_matrix(np.float32(values)[:, None]))]
+    membership = create_membership(np.int32(2 * rows // len(rows)), rows, donors, 3, np.array([[1], [0]]), None)
+    membership = membership._replace(has_strict_floors=True, lineages=np.uint8(lineages))
+    return average_features(lambda _: blocks, np.arange(1), np.zeros(1, np.float32), membership, Workers()).values[0]
+
+
+@pytest.mark.parametrize(("lineages", "expected"), [((0, 0), [1 / 8, 1 / 8]), ((0, 1), [0, 0])])
+def test_pool_joins_only_metacells_of_one_lineage(lineages, expected):
+    values = np.isin(np.arange(24), [0, 1, 14])
+    np.testing.assert_allclose(average_metacells(values, np.arange(24) % 3, lineages), expected)
+
+
+@pytest.mark.parametrize("dominant_value", [1, 2])
+@pytest.mark.parametrize(("other_count", "expected_signal"), [(2, 0), (5, 15)])
+def test_dominant_donor_gets_two_thirds_if_the_others_have_enough_cells(dominant_value, other_count, expected_signal):
+    """All 20 cells of donor 0 have the feature. The mean does not depend on their value."""
+    donors = np.tile([0, 1, 0, 2], 10)
+    values = np.where(donors == 0, dominant_value, np.isin(np.arange(40), [1, 23, 3, 21, 5][:other_count]))
+    np.testing.assert_allclose(average_metacells(values, donors, (0, 0)), expected_signal / 40)
 
 
 def test_pools_do_not_show_where_their_contributors_are(tmp_path):

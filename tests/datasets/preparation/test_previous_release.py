@@ -1,4 +1,6 @@
-"""A dataset of release 0.3.0 regains its digest when it is prepared again after the loss of both copies."""
+"""A dataset of an earlier release regains its digest when it is prepared again after the loss of both copies."""
+
+import hashlib
 
 import anndata
 import pytest
@@ -48,3 +50,15 @@ def test_the_expected_digest_selects_the_earlier_unit_of_small_genes(shared_data
     options = PrepareOptions("rna", value_scale="intensities")
     assert prepare_dataset(path, tmp_path / "new", options, thread_count=1).digest != digest
     assert prepare_dataset(path, tmp_path / "old", options, thread_count=1, expected_digest=digest).digest == digest
+
+
+def test_the_expected_digest_selects_the_pools_of_release_0_5(shared_data, tmp_path):
+    digest, path = (
+        "28e9040ee532ba6a0f1ffe6941f9418304ab8fcd0e676755bcec4a3a412a8c84",
+        shared_data / "mibi_dcis/rna.h5ad",
+    )
+    lineages = ("T", "B", "myeloid", "epithelial", "endothelial", "stromal", "NK")
+    options = PrepareOptions("rna", min_metacell_donors=3, donor_column="donor", lineages=lineages, mixes_lineages=True)
+    arguments = {"thread_count": 1, "site_secret": hashlib.sha256(bytes(1)).digest(), "expected_digest": digest}
+    dataset = prepare_dataset(path, tmp_path / "restored", options, **arguments)
+    assert (dataset.digest, dataset.has_outdated_pools) == (digest, True)

@@ -47,8 +47,9 @@ from fedmatch.datasets.sources.base import CellSource
 from fedmatch.errors import InputError
 from fedmatch.lineages.stored import DatasetLineages
 from fedmatch.numerics.derived import SourceArrays, derive_arrays
+from fedmatch.numerics.graph import Graph
 from fedmatch.numerics.linear_algebra import multiply_matrices
-from fedmatch.numerics.structure import Structure
+from fedmatch.numerics.structure import Structure, find_structure
 
 _MAX_PANEL_SIZE = 256
 """From the components of up to this many features, single features can be solved for, so they are pooled as well."""
@@ -97,7 +98,7 @@ def _group_cells(sample: Sample, options: PrepareOptions, rules: Rules, workers:
             metacells, build_graph(metacells, points, points, rules, workers), plan, embedding, components, points
         )
     regions = find_regions(points, donors, max_count, floors, workers)
-    if rules == Rules.CURRENT and not regions.metacell_counts.all():
+    if rules >= Rules.RELEASE_0_5 and not regions.metacell_counts.all():
         row_regions = Partition(sample.distinct.rows[regions.partition.order], regions.partition.offsets)
         normalization, backgrounds, _ = embedding.model
         calls = call_regions(
@@ -113,7 +114,7 @@ def _group_cells(sample: Sample, options: PrepareOptions, rules: Rules, workers:
         raise
     if metacells.partition.offsets[metacells.shared_count] < len(donors) or plan.outcome.mixed:
         shared = remove_strays(points, metacells, donors, floors, rules.has_strict_floors(options))
-        if rules < Rules.CURRENT or plan.outcome.mixed or _has_local_population(sample, shared, floors):
+        if rules < Rules.RELEASE_0_5 or plan.outcome.mixed or _has_local_population(sample, shared, floors):
             del components
             embedding, components, shared_points = embed_sample(
                 sample, np.sort(shared.order), plan.cell_groups, options, rules, workers
@@ -190,6 +191,24 @@ def _find_metacell_groups(partition: Partition, cell_groups: Array) -> Array:
     return np.asarray(np.argmax(counts, axis=0) - 1)
 
 
+def _call_pool_lineages(
+    sample: Sample,
+    options: PrepareOptions,
+    model: Model,
+    rows: Partition,
+    components: Array,
+    neighbors: Array,
+    workers: Workers,
+) -> Array:
+    """Return `pool_lineages`. `components` are the plain means of the shared meta-cells, which come first in `rows`."""
+    components, count = components.astype(np.float32), len(components)
+    structure = find_structure(Graph(components, neighbors[:count]), components, count)
+    shared = Partition(rows.order[: rows.offsets[count]], rows.offsets[: count + 1])
+    return call_regions(
+        sample.source, options, sample.value_scale, model.normalization, model.backgrounds, shared, workers, structure
+    )
+
+
 def fit_sample(
     sample: Sample,
     options: PrepareOptions,
@@ -215,12 +234,19 @@ def fit_sample(
     if floors.min_donor_count > 1:
         clusters = cluster_metacells(means[:shared_count], sizes, groups[:shared_count], len(plan.outcome.mixed))
         noise = DonorNoise(site_secret or secret, sample.donor_names, source.feature_names, clusters, sample.row_donors)
-        noise = noise._replace(has_equal_weights=rules == Rules.CURRENT)
+        noise = noise._replace(
+            has_equal_weights=rules >= Rules.RELEASE_0_5, fits_gains_jointly=rules >= Rules.RELEASE_0_6
+        )
         arrays["metacell_clusters"] = clusters
-    metacells = Partition(sample.distinct.rows[partition.order], partition.offsets).get_metacells(source.cell_count)
+    row_partition = Partition(sample.distinct.rows[partition.order], partition.offsets)
+    if noise and rules >= Rules.RELEASE_0_6:
+        arrays["pool_lineages"] = _call_pool_lineages(
+            sample, options, model, row_partition, means[:shared_count], neighbors, workers
+        )
+    metacells = row_partition.get_metacells(source.cell_count)
     membership = create_membership(
         metacells, arrays["cell_order"], sample.row_donors, floors.min_donor_count, neighbors[:shared_count], noise
-    )._replace(has_strict_floors=has_strict_floors)
+    )._replace(has_strict_floors=has_strict_floors, lineages=arrays.get("pool_lineages"))
     features = np.union1d(linkable_indices, find_lineage_features(source.feature_names, options.side))
     pooled, shifts = _average_features(source, model, features, membership, workers)
     is_linkable = np.isin(features, linkable_indices)
@@ -251,7 +277,7 @@ def fit_sample(
     )
     call_dataset = partial(call_lineages, source, options, model.normalization, workers=workers)
     lineages, lineage_arrays, call_cells = call_dataset(inputs)
-    earlier_rules = (Rules.RELEASE_0_4, Rules.RELEASE_0_3) if rules < Rules.CURRENT else ()
+    earlier_rules = (Rules.RELEASE_0_4, Rules.RELEASE_0_3) if rules < Rules.RELEASE_0_5 else ()
     description = Description(
         side=options.side,
         value_scale=sample.value_scale,
@@ -270,7 +296,7 @@ def fit_sample(
         noise_secret=noise.secret if noise else b"",
         has_strict_floors=has_strict_floors,
         has_equal_weights=bool(noise and noise.has_equal_weights),
-        lineage_floor=plan.outcome if has_strict_floors and rules == Rules.CURRENT else None,
+        lineage_floor=plan.outcome if has_strict_floors and rules >= Rules.RELEASE_0_5 else None,
     )
     arrays["cell_order"] = sample.input_rows[arrays["cell_order"]]
     return Fit(

@@ -160,10 +160,11 @@ def call_regions(
     backgrounds: Array,
     regions: Partition,
     workers: Workers,
+    structure: Structure | None = None,
 ) -> Array:
-    """Return the index into `CALL_NAMES` of each of the `regions` of input rows.
+    """Return the index into `CALL_NAMES` of each of the `regions` of input rows, or of its population in `structure`.
 
-    The calls read plain means, so they only group the cells and are not stored.
+    The calls read plain means, so they only group the cells and are never sent.
     """
     features, sizes = find_lineage_features(source.feature_names, options.side), np.diff(regions.offsets)
     if len(features) == 0:
@@ -171,7 +172,7 @@ def call_regions(
     row_regions, sums = regions.get_metacells(source.cell_count), np.zeros((len(sizes), len(features)))
     for rows, block in read_normalized_blocks(source, normalization, features, workers, "Calling lineages"):
         _add_rows(block, row_regions[rows], sums)
-    structure = Structure(np.ones(len(sizes), np.float32), np.arange(len(sizes)))
+    structure = structure or Structure(np.ones(len(sizes), np.float32), np.arange(len(sizes)))
     means = (sums.T / sizes).astype(np.float32)
     inputs = LineageInput(features, means, value_scale, structure, None, row_regions, backgrounds[features])
     lineages, arrays, _ = call_lineages(source, options, normalization, inputs, workers)

@@ -84,7 +84,7 @@ def build_graph(metacells: Metacells, points: Array, local_points: Array, rules:
     """Return the shared meta-cells' neighbours among each other, and by `local_points` those of the local ones."""
     partition, shared_count = metacells
     is_small = shared_count <= _EXACT_TILE_COUNT * TILE_SIZE
-    tile_count = _EXACT_TILE_COUNT if is_small or rules < Rules.CURRENT else _SEARCHED_TILE_COUNT
+    tile_count = _EXACT_TILE_COUNT if is_small or rules < Rules.RELEASE_0_5 else _SEARCHED_TILE_COUNT
     search_graph = partial(find_neighbors, workers=workers, searched_tile_count=tile_count)
     shared = Partition(partition.order, partition.offsets[: shared_count + 1])
     neighbors = search_graph(compute_centroids(points, shared), stage="Building the graph")

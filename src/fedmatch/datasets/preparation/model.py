@@ -71,5 +71,5 @@ def embed_sample(
         fit_whitening(cells, workers),
         compute_donor_penalty(sample.donors, options.min_metacell_donors),
     )
-    points, landmarks = denoise_cells(cells, whitening, penalty, workers, is_exact=rules < Rules.CURRENT)
+    points, landmarks = denoise_cells(cells, whitening, penalty, workers, is_exact=rules < Rules.RELEASE_0_5)
     return Embedding(model, _pad_donors(donor_offsets, sample), group_offsets, whitening, landmarks), components, points

@@ -12,7 +12,7 @@ depend on one donor's draws alone. See journal/cohort-noise.md.
 import hashlib
 import hmac
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -21,9 +21,9 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.donor_weights import DonorWeights, compute_donor_weights
 from fedmatch.datasets.preparation.blocks import Block, compute_offsets
-from fedmatch.datasets.preparation.pools import sum_products
+from fedmatch.datasets.preparation.pools import Pools, Reductions, reduce_value, sum_products
 from fedmatch.numerics.clustering import cluster_rows
-from fedmatch.numerics.kernels import compile_inlined, compile_kernel
+from fedmatch.numerics.kernels import compile_kernel
 
 CLUSTER_COUNT = 16
 MAX_RESCALED_CELL_COUNT = 1000
@@ -37,6 +37,7 @@ _SAMPLING_ERROR_MULTIPLE = 0.75
 """Two datasets cap different cells, which hides sampling errors too. With 0.5, their recovery exceeds r = 0.6."""
 _SAMPLING_VARIANCE_FACTOR = 9.0
 """Half of a residual of three standard errors counts as sampling error."""
+_GAIN_ITERATION_COUNT = 4
 MAX_DRAW_COUNT = 32
 _MAX_RELATIVE_ERROR = 0.5
 _SCALE_STEP, _MAX_SCALE_STEP_COUNT = 1.5, 5
@@ -62,6 +63,8 @@ class DonorNoise(NamedTuple):
     has_equal_weights: bool = True
     """False if a release up to 0.4.0 prepared the dataset. A donor's weight is then its share of the cells, and the
     signs are not used."""
+    fits_gains_jointly: bool = True
+    """False if a release up to 0.5.0 prepared the dataset. See `_fit_gains`."""
 
     def draw_normals(self, feature: int, draw_index: int = 0) -> Array:
         """Return a nearly standard normal value for each donor: the standardised sum of the 32 bytes of an HMAC."""
@@ -97,6 +100,7 @@ class Strata(NamedTuple):
     """int64[cluster, donor]"""
     weights: DonorWeights
     has_equal_weights: bool
+    fits_gains_jointly: bool
 
 
 def cluster_metacells(centroids: Array, sizes: Array, mixed_groups: Array, group_count: int) -> Array:
@@ -122,34 +126,56 @@ def create_strata(noise: DonorNoise, metacells: Array) -> Strata:
     cell_counts = np.bincount(indices[is_shared], minlength=count).reshape(CLUSTER_COUNT, -1)
     weights = compute_donor_weights(cell_counts, noise.has_equal_weights)
     composition, order = composition.take_rows(order), order.astype(np.uint32)
-    return Strata(metacells, indices, composition, order, cell_counts, weights, noise.has_equal_weights)
+    rules = noise.has_equal_weights, noise.fits_gains_jointly
+    return Strata(metacells, indices, composition, order, cell_counts, weights, *rules)
 
 
-@compile_inlined
-def add_capped_value(sums: Array, stratum: int, feature: int, value: float, cap: float) -> None:
-    capped = 0.0 if np.isnan(cap) else np.float64(min(value, cap))
-    sums[stratum, feature, 0] += capped
-    sums[stratum, feature, 1] += capped * capped
+class _FeaturePools(NamedTuple):
+    """The pools of several features, as a pass over the cells reads them."""
+
+    caps: Array
+    """float32[shared meta-cell, feature]; NaN where it is suppressed."""
+    reduction_indices: Array
+    """uint32[shared meta-cell, feature]: an index into `reductions`; 0 for a pool that is not reweighted."""
+    reductions: Reductions
+    backgrounds: Array
+
+
+def _stack_pools(features: Sequence[Pools], backgrounds: Array) -> _FeaturePools:
+    caps = np.stack([pools.caps.take(pools.indices) for pools in features], axis=1)
+    indices, offset = np.zeros(caps.shape, np.uint32), 0
+    for feature, pools in enumerate(features):
+        rows = np.flatnonzero((pools.indices > 0) & (pools.indices < len(pools.reductions.groups)))
+        indices[rows, feature], offset = offset + pools.indices[rows], offset + len(pools.reductions.groups)
+    reductions = Reductions(*map(np.concatenate, zip(*(pools.reductions for pools in features), strict=True)))
+    return _FeaturePools(caps, indices, reductions, backgrounds)
 
 
 @compile_kernel
-def _add_capped_block(block: Block, metacells: Array, strata: Array, caps: Array, sums: Array) -> None:
+def _add_capped_block(
+    block: Block, metacells: Array, strata: Array, groups: Array, pools: _FeaturePools, sums: Array
+) -> None:
     for row in range(len(metacells)):
         if metacells[row] >= 0:
-            row_caps, stratum = caps[metacells[row]], strata[row]
+            caps, indices, stratum = pools.caps[metacells[row]], pools.reduction_indices[metacells[row]], strata[row]
             for entry in range(block.offsets[row], block.offsets[row + 1]):
                 feature = np.uint32(block.features[entry])
-                add_capped_value(sums, stratum, int(feature), block.values[entry], row_caps[feature])
+                value = 0.0 if np.isnan(caps[feature]) else np.float64(min(block.values[entry], caps[feature]))
+                value = reduce_value(value, groups[row], pools.reductions, indices[feature], pools.backgrounds[feature])
+                sums[stratum, feature, 0] += value
+                sums[stratum, feature, 1] += value * value
 
 
-def sum_strata(strata: Strata, blocks: Iterator[tuple[slice, Block]], caps: Array) -> Array:
-    """Return float64[feature, 2, stratum]: the sums of the values and of their squares.
+def sum_strata(
+    strata: Strata, blocks: Iterator[tuple[slice, Block]], groups: Array, features: Sequence[Pools], backgrounds: Array
+) -> Array:
+    """Return float64[feature, 2, stratum]: the sums of the capped and reweighted values, and of their squares.
 
-    Values are capped at `caps[meta-cell, feature]`, which is NaN where they are suppressed.
+    `groups` is that of `Membership`. A suppressed value counts as 0.
     """
-    sums = np.zeros((strata.cell_counts.size, caps.shape[1], 2))
+    sums, pools = np.zeros((strata.cell_counts.size, len(features), 2)), _stack_pools(features, backgrounds)
     for rows, block in blocks:
-        _add_capped_block(block, strata.metacells[rows], strata.indices[rows], caps, sums)
+        _add_capped_block(block, strata.metacells[rows], strata.indices[rows], groups[rows], pools, sums)
     return sums.transpose(1, 2, 0).copy()
 
 
@@ -172,6 +198,29 @@ def _measure_strata(cell_counts: Array, cell_weights: Array, sums: Array) -> tup
 
 
 @compile_kernel
+def _fit_gains(strata: Strata, levels: Array, deviations: Array, iteration_count: int) -> Array:
+    """Return each donor's deviation as a multiple of the clusters' `levels`.
+
+    A deviation is measured from a mean that includes the donor, so one iteration finds only half of the gain of a donor
+    with half of its clusters. Each further one first removes the previous gains from those means.
+    """
+    cell_counts, cluster_sizes = strata.cell_counts, strata.cell_counts.sum(axis=1)
+    gains, mean_gains = np.zeros(cell_counts.shape[1]), np.zeros(CLUSTER_COUNT)
+    for _ in range(iteration_count):
+        for donor in range(len(gains)):
+            total_deviation, total_level = 0.0, 0.0
+            for cluster in range(CLUSTER_COUNT):
+                deviation = deviations[cluster, donor] + mean_gains[cluster] * levels[cluster]
+                total_deviation += cell_counts[cluster, donor] * deviation
+                total_level += cell_counts[cluster, donor] * levels[cluster]
+            gains[donor] = total_deviation / total_level if total_level else 0.0
+        for cluster in range(CLUSTER_COUNT):
+            total = sum_products(strata.weights.cells[cluster] * cell_counts[cluster], gains)
+            mean_gains[cluster] = total / max(cluster_sizes[cluster], 1)
+    return gains
+
+
+@compile_kernel
 def _compute_offsets(strata: Strata, levels: Array, variances: Array, deviations: Array, draw: Draw) -> Array:
     """Return each cluster's offset. `levels` are the clusters' means above the background.
 
@@ -181,12 +230,10 @@ def _compute_offsets(strata: Strata, levels: Array, variances: Array, deviations
     """
     cell_counts, (normals, scaled_signs) = strata.cell_counts, draw
     offsets, cluster_sizes = np.zeros(CLUSTER_COUNT), cell_counts.sum(axis=1)
-    for donor in range(len(normals)):
-        total_deviation, total_level = 0.0, 0.0
-        for cluster in range(CLUSTER_COUNT):
-            total_deviation += cell_counts[cluster, donor] * deviations[cluster, donor]
-            total_level += cell_counts[cluster, donor] * levels[cluster]
-        gain = total_deviation / total_level if total_level else 0.0
+    gains = _fit_gains(strata, levels, deviations, 1)
+    joint_gains = _fit_gains(strata, levels, deviations, _GAIN_ITERATION_COUNT) if strata.fits_gains_jointly else gains
+    for donor, gain in enumerate(gains):
+        total_level = sum_products(cell_counts[:, donor], levels)
         max_level = _MAX_LEVEL_RATIO * total_level / max(cell_counts[:, donor].sum(), 1)
         for cluster in range(CLUSTER_COUNT):
             count, deviation = cell_counts[cluster, donor], deviations[cluster, donor]
@@ -201,6 +248,8 @@ def _compute_offsets(strata: Strata, levels: Array, variances: Array, deviations
                 factor = normals[donor] * (odds - share / max(1 - share, 0.5)) + scaled_signs[donor] * odds
                 term = gain * min(levels[cluster], max_level)
                 offsets[cluster] += term * (weight - share + _NOISE_MULTIPLE * factor)
+                remainder = (joint_gains[donor] - gain) * min(levels[cluster], max_level)
+                offsets[cluster] += remainder * (weight - share) * (1 + _NOISE_MULTIPLE * normals[donor])
     return offsets
 
 

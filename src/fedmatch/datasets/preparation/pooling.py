@@ -31,8 +31,7 @@ from fedmatch.datasets.preparation.pools import (
     cap_pools,
     create_graph,
     create_totals,
-    get_max_signal_ratio,
-    sum_group_signals,
+    reduce_means,
     sum_products,
 )
 from fedmatch.datasets.preparation.workers import Workers
@@ -42,8 +41,6 @@ from fedmatch.numerics.linear_algebra import sum_rows
 _BACKGROUND_CELL_COUNT = 1000
 _AVERAGED_RANK_OFFSETS = np.arange(-5, 6)
 _MIN_GROUP_COUNT = 8
-_MIN_RETAINED_SHARE = 1 / 3
-"""The least retained share of a feature's signal. See journal/gene-quality.md."""
 _MAX_TOTALS_BYTES = 2**30
 _ENTRIES_PER_SORT, _METACELLS_PER_TASK = 2**23, 2**12
 
@@ -61,6 +58,8 @@ class Membership(NamedTuple):
     noise: DonorNoise | None
     has_strict_floors: bool = False
     """The field of the same name in `PreparedDataset`. Pools are then also validated after their cap."""
+    lineages: Array | None = None
+    """`PreparedDataset.pool_lineages`. With them, dominated pools are also reweighted."""
 
 
 class FeatureMeans(NamedTuple):
@@ -70,8 +69,6 @@ class FeatureMeans(NamedTuple):
     """float32[feature, meta-cell]: what pooling adds to the mean of the clipped values. Empty without limits."""
     deviations: Array
     """float32[feature]: the standard deviation over the shared cells, with the background for suppressed ones."""
-    is_suppressed: Array
-    """bool[feature], as in `PooledFeatures`."""
     noiseless_values: Array
     """`values` before the noise. Nothing that leaves the site may depend on them."""
 
@@ -103,8 +100,6 @@ class PoolMeans(NamedTuple):
     means: Array
     """float32[pool]"""
     deviation: float
-    group_signals: Array
-    """float64[group]: the signal of all shared cells."""
     local_means: Array = np.zeros(0, np.float32)
     shifts: Array | None = None
     """float64[meta-cell]"""
@@ -114,26 +109,22 @@ class PoolMeans(NamedTuple):
         """float32[meta-cell]"""
         return np.concatenate([self.means.take(self.pools.indices), self.local_means])
 
-    @property
-    def caps(self) -> Array:
-        """float32[shared meta-cell]; NaN where it is suppressed."""
-        return self.pools.caps.take(self.pools.indices)
-
 
 class Pooler:
     """The steps from the totals of one feature to its means. The noise needs the caps, and so a second pass."""
 
     def __init__(self, membership: Membership) -> None:
-        metacells, groups, self._min_group_count, neighbors, self._noise, self._has_strict_floors = membership
+        metacells, groups, self._min_group_count, neighbors, self._noise, self._has_strict_floors, lineages = membership
         self.sizes, self.group_count = np.bincount(metacells[metacells >= 0]).astype(np.float64), int(groups.max()) + 1
-        self.shared_count, self._graph = len(neighbors), create_graph(neighbors)
+        self.shared_count, self._graph = len(neighbors), create_graph(neighbors, lineages)
+        self._lowers_weights = lineages is not None
         self._shared_sizes = self.sizes[: self.shared_count]
         self.shared_cell_count = int(self._shared_sizes.sum())
         self.strata = None if self._noise is None else create_strata(self._noise, metacells)
 
     def build_pools(self, contributors: Contributors, background: float) -> Pools:
         """`contributors` has a record for each shared meta-cell, and is overwritten."""
-        floor = PoolFloor(background, self._min_group_count, self._has_strict_floors)
+        floor = PoolFloor(background, self._min_group_count, self._has_strict_floors, self._lowers_weights)
         return build_pools(self._graph, contributors, floor, self._shared_sizes)
 
     def average_totals(self, totals: Totals, column: int, background: float, bounds: Array) -> PoolMeans:
@@ -142,20 +133,27 @@ class Pooler:
         records = totals.contributors.keys[column :: totals.sums.shape[1]][: self.shared_count]
         contributors = Contributors.view_records(np.ascontiguousarray(records))
         largest = contributors.keys[:, : MIN_CONTRIBUTOR_COUNT - 1].astype(np.float32)
-        group_signals, pools = sum_group_signals(contributors), self.build_pools(contributors, background)
+        pools = self.build_pools(contributors, background)
         clipped_means = sums[:, 2] / self.sizes if len(bounds) else None
         cap_pools(pools, largest, bounds, sums)
         local_means = sums[local].T / self.sizes[local]
         backgrounds = background, background * background, background
         means, squares, *clipped = map(partial(average_pools, pools), sums.T.copy(), backgrounds)
+        means, reduced = reduce_means(pools, means), slice(1, len(pools.reductions.groups))
+        if clipped:
+            clipped[0][reduced] = np.minimum(clipped[0][reduced], means[reduced])
         mean, square = (
             sum_products(item[pools.indices], self._shared_sizes) / self.shared_cell_count for item in (means, squares)
         )
         shifts = np.append(clipped[0][pools.indices], local_means[2]) - clipped_means if clipped else None
         deviation = np.sqrt(max(square - mean * mean, 0))
-        return PoolMeans(
-            pools, means.astype(np.float32), deviation, group_signals, local_means[0].astype(np.float32), shifts
-        )
+        return PoolMeans(pools, means.astype(np.float32), deviation, local_means[0].astype(np.float32), shifts)
+
+    def compute_deviation(self, pools: Pools, means: Array, stratum_sums: Array, background: float) -> float:
+        """Return the standard deviation of the reweighted values. `stratum_sums` is as in `add_noise`."""
+        mean = sum_products(means, pools.cell_counts) / self.shared_cell_count
+        squares = sum_rows(stratum_sums[1:2])[0] + pools.cell_counts[0] * background * background
+        return float(np.sqrt(max(squares / self.shared_cell_count - mean * mean, 0)))
 
     def add_noise(self, pooled: PoolMeans, stratum_sums: Array, feature: int, background: float) -> None:
         """Change `pooled.means`. `stratum_sums` is the feature's element of `sum_strata`."""
@@ -171,17 +169,6 @@ class Pooler:
 
         draws = map(draw_means, range(MAX_DRAW_COUNT if self._has_strict_floors else 1))
         means[:] = select_draw(draws, means, background, pools.metacell_counts)
-
-    def is_suppressed(self, pooled: PoolMeans, background: float) -> bool:
-        """Return whether the feature has a valid pool, but `pooled.means` keep too little of its signal.
-
-        A total that one donor dominates misses the floor itself, so it counts as too large without being compared.
-        """
-        signals = np.maximum(pooled.means - np.float32(background), 0)
-        retained, total = sum_products(signals, pooled.pools.cell_counts), sum_rows(pooled.group_signals[None])[0]
-        maximum = pooled.group_signals.max()
-        is_dominated = maximum > get_max_signal_ratio(self._min_group_count) * (total - maximum)
-        return bool(len(pooled.means) > 1 and (is_dominated or retained < _MIN_RETAINED_SHARE * total))
 
 
 @compile_kernel
@@ -244,6 +231,14 @@ def average_features(
         background, feature_bounds = float(backgrounds[index]), bounds[index : index + 1].ravel()
         return pooler.average_totals(totals, index - first_index, background, feature_bounds)
 
+    def add_noise(sums: Array, index: int) -> PoolMeans:
+        pooled, background = features[index], float(backgrounds[index])
+        if len(pooled.pools.reductions.groups) > 1:  # The totals hold the squares at the full weights.
+            deviation = pooler.compute_deviation(pooled.pools, pooled.means, sums[index], background)
+            pooled = pooled._replace(deviation=deviation)
+        pooler.add_noise(pooled, sums[index], feature_indices[index], background)
+        return pooled
+
     def stack_values() -> Array:
         return np.array([feature.values for feature in features], np.float32).reshape(-1, metacell_count)
 
@@ -256,20 +251,14 @@ def average_features(
         )
     values = noiseless_values = stack_values()
     if pooler.strata and feature_count:
-        caps = np.stack([feature.caps for feature in features], axis=1)
-        sums = sum_strata(pooler.strata, read_blocks(feature_indices, stage="Adding noise"), caps)
-        workers.run_items(
-            lambda index: pooler.add_noise(
-                features[index], sums[index], feature_indices[index], float(backgrounds[index])
-            ),
-            range(feature_count),
-        )
+        blocks = read_blocks(feature_indices, stage="Adding noise")
+        sums = sum_strata(pooler.strata, blocks, groups, [feature.pools for feature in features], backgrounds)
+        features = list(workers.map_items(partial(add_noise, sums), range(feature_count)))
         values = stack_values()
     return FeatureMeans(
         values,
         np.array([feature.shifts for feature in features[: len(bounds)]], np.float32).reshape(-1, metacell_count),
         np.array([feature.deviation for feature in features], np.float32),
-        np.array(list(map(pooler.is_suppressed, features, backgrounds.tolist())), bool),
         noiseless_values,
     )
 

@@ -3,7 +3,7 @@
 A cell contributes to a feature if its value is above the feature's background, and the excess is its signal. A pool
 needs enough contributors and donors, and no donor may dominate its signal. Its values are capped at the third
 largest. The pools depend only on the dataset and the feature, so links and releases read the same means. See
-journal/prepare-floors.md.
+journal/prepare-floors.md and journal/released-means.md.
 """
 
 from typing import NamedTuple
@@ -13,7 +13,6 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import MIN_CONTRIBUTOR_COUNT
 from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined, compile_kernel
-from fedmatch.numerics.vectors import sum_groups
 
 _MAX_SIGNAL_RATIO = 2
 """One donor's signal is at most this multiple of the other contributors' together."""
@@ -56,6 +55,8 @@ class PoolFloor(NamedTuple):
     background: float
     min_group_count: int
     validates_caps: bool
+    lowers_weights: bool
+    """Whether a pool that stays dominated gives the dominant group a lower weight, instead of being suppressed."""
 
 
 class PoolGraph(NamedTuple):
@@ -66,8 +67,19 @@ class PoolGraph(NamedTuple):
     """The neighbours, with the meta-cell itself where the first pass has already tried the edge from its other end."""
 
 
+class Reductions(NamedTuple):
+    """The lower weights of dominant groups. Each array has an element for pool 0 and for each reweighted pool."""
+
+    groups: Array
+    """uint32: the dominant group."""
+    shares: Array
+    """float64: the share of the group's capped signal that is removed; 0 for pool 0."""
+    signals: Array
+    """float64: the removed signal."""
+
+
 class Pools(NamedTuple):
-    """The pools of one feature. Pool 0 stands for the suppressed meta-cells."""
+    """The pools of one feature. Pool 0 stands for the suppressed meta-cells, and the reweighted pools follow it."""
 
     indices: Array
     """uint32[shared meta-cell]"""
@@ -76,6 +88,7 @@ class Pools(NamedTuple):
     cell_counts: Array
     metacell_counts: Array
     """Both counts are float64[pool]."""
+    reductions: Reductions
 
 
 @compile_borrowing
@@ -101,9 +114,11 @@ def create_totals(metacell_count: int, feature_count: int, sum_count: int, group
     return Totals(sums, create_contributors(metacell_count * feature_count, group_count))
 
 
-def create_graph(neighbors: Array) -> PoolGraph:
-    """`neighbors` is indexed by meta-cell and rank."""
+def create_graph(neighbors: Array, lineages: Array | None) -> PoolGraph:
+    """`neighbors` is indexed by meta-cell and rank. An edge between different `lineages` becomes a self-loop."""
     neighbors, metacells = np.array(neighbors.T, np.uint32, order="C"), np.arange(len(neighbors), dtype=np.uint32)
+    if lineages is not None:
+        neighbors = np.where(lineages[neighbors] == lineages, neighbors, metacells)
     new_neighbors = neighbors.copy()
     for rank, row in enumerate(neighbors):
         is_tried = (neighbors[:rank, row] == metacells).any(axis=0) | (row[row] == metacells) & (row < metacells)
@@ -164,7 +179,7 @@ def _is_valid_union(fields: Array, floor: PoolFloor, first: int, second: int, ke
 
     `keys` are those of their union, which has enough contributors.
     """
-    background, min_group_count, validates_caps = floor
+    background, min_group_count, validates_caps, _ = floor
     is_pair, ratio = first != second, get_max_signal_ratio(min_group_count)
     group_count, total, largest = 0, 0.0, np.float32(0)
     for start in range(_SIGNALS, fields.shape[1], _GROUPS_PER_BLOCK):
@@ -296,13 +311,42 @@ def _join_valid_pools(
 
 
 @compile_kernel
-def _number_pools(forest: _Forest, keys: Array, sizes: Array) -> Pools:
+def _reduce_dominant_groups(contributors: Contributors, floor: PoolFloor, forest: _Forest) -> tuple[Array, Reductions]:
+    """Return the roots of the invalid pools that meet the floor with a lower weight of one group, and the reductions.
+
+    Such a pool's signal is a multiple of the other groups' signal, so those must have enough contributors of their own.
+    """
+    (keys, fields), (parents, is_valid, _), ratio = contributors, forest, get_max_signal_ratio(floor.min_group_count)
+    roots, groups, shares, excesses = [0], [0], [0.0], [0.0]
+    for root in range(len(parents) if floor.lowers_weights else 0):
+        if parents[root] != root or is_valid[root] or fields[root, _COUNT] <= MIN_CONTRIBUTOR_COUNT:
+            continue
+        signals = fields[root, _SIGNALS:].astype(np.float64)
+        group_count, cap = np.count_nonzero(signals), np.float64(compute_signal(keys[root, 2], floor.background))
+        for key in keys[root, : MIN_CONTRIBUTOR_COUNT - 1]:
+            signals[np.float64(key).view(np.int64) & _GROUP_MASK] -= compute_signal(key, floor.background) - cap
+        group, remainder = int(signals.argmax()), 0.0
+        for other in range(len(signals)):
+            remainder += signals[other] * (other != group)
+        # No capped signal exceeds `cap`, so this bounds the number of the other contributors.
+        if group_count >= floor.min_group_count and remainder > (MIN_CONTRIBUTOR_COUNT - 1) * cap:
+            roots.append(root)
+            groups.append(group)
+            excesses.append(max(signals[group] - ratio * remainder, 0.0))
+            shares.append(excesses[-1] / signals[group])
+    return np.array(roots)[1:], Reductions(np.array(groups, np.uint32), np.array(shares), np.array(excesses))
+
+
+@compile_kernel
+def _number_pools(forest: _Forest, reduced_roots: Array, reductions: Reductions, keys: Array, sizes: Array) -> Pools:
     parents, is_valid, roots = forest
-    numbers, count = np.empty(len(parents), np.uint32), np.uint64(0)
+    numbers, count = np.empty(len(parents), np.uint32), np.uint64(len(reduced_roots))
     for metacell in range(len(parents)):
         roots[count] = metacell
         count += np.uint64(is_valid[metacell])
         numbers[metacell] = count * is_valid[metacell]
+    for index, root in enumerate(reduced_roots):
+        roots[index], numbers[root] = root, index + 1
     caps, indices = np.full(int(count) + 1, np.nan, np.float32), np.empty(len(parents), np.uint32)
     for index in range(len(caps) - 1):
         caps[index + 1] = keys[roots[index], MIN_CONTRIBUTOR_COUNT - 1]
@@ -312,7 +356,7 @@ def _number_pools(forest: _Forest, keys: Array, sizes: Array) -> Pools:
         indices[metacell] = pool = numbers[root]
         cell_counts[pool] += sizes[metacell]
         metacell_counts[pool] += 1
-    return Pools(indices, caps, cell_counts, metacell_counts)
+    return Pools(indices, caps, cell_counts, metacell_counts, reductions)
 
 
 @compile_kernel
@@ -322,7 +366,7 @@ def build_pools(graph: PoolGraph, contributors: Contributors, floor: PoolFloor, 
     Both passes visit the edges by rank. The first joins pools that both miss the floor, which keeps pools small. It
     treats meta-cells without a contributor like any other, because otherwise a pool would show where its contributors
     are. The second joins the rest to valid pools, unless they have so few contributors that the background describes
-    them better.
+    them better. A pool that one group still dominates is then reweighted: suppressing it would show that group's genes.
     """
     count = graph.neighbors.shape[1]
     forest = _Forest(
@@ -332,12 +376,23 @@ def build_pools(graph: PoolGraph, contributors: Contributors, floor: PoolFloor, 
     if _validate_metacells(contributors, floor, forest.is_valid, candidates) >= MIN_CONTRIBUTOR_COUNT:
         pending_count = _join_invalid_pools(graph.new_neighbors, contributors, floor, forest, roots, candidates)
         _join_valid_pools(graph.neighbors, contributors, floor, forest, pending_count)
-    return _number_pools(forest, contributors.keys, sizes)
+    reduced_roots, reductions = _reduce_dominant_groups(contributors, floor, forest)
+    return _number_pools(forest, reduced_roots, reductions, contributors.keys, sizes)
 
 
-def sum_group_signals(contributors: Contributors) -> Array:
-    """Return float64[group]."""
-    return sum_groups(contributors.fields[:, _SIGNALS:], np.zeros(len(contributors.fields), np.uint32), 1)[0]
+@compile_inlined
+def reduce_value(value: float, group: int, reductions: Reductions, index: int, background: float) -> float:
+    """Return the capped `value` of a cell of `group` with its weight. `index` selects the element of `reductions`."""
+    if 0 < index < len(reductions.groups) and reductions.groups[index] == group:
+        return float(value - reductions.shares[index] * compute_signal(value, background))
+    return value
+
+
+def reduce_means(pools: Pools, means: Array) -> Array:
+    """Return the float64[pool] `means` of the capped values without the signals of `pools.reductions`."""
+    means, reduced = means.copy(), slice(1, len(pools.reductions.signals))
+    means[reduced] -= pools.reductions.signals[reduced] / pools.cell_counts[reduced]
+    return means
 
 
 @compile_kernel

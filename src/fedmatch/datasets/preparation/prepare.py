@@ -127,7 +127,7 @@ def _select_rules(
     """Call `write_arrays` with the newest rules that give `expected_digest`, or else with the oldest."""
     if expected_digest is None:
         return write_arrays(Rules.CURRENT)
-    for rules in (Rules.CURRENT, Rules.RELEASE_0_4):
+    for rules in (Rules.CURRENT, Rules.RELEASE_0_5, Rules.RELEASE_0_4):
         with suppress(InputError):  # Newer rules can leave too few shared meta-cells.
             description, secret = write_arrays(rules)
             if description.compute_digest(secret) == expected_digest:
@@ -194,7 +194,7 @@ class _Preparation(NamedTuple):
 
     def _sort_cells(self, rules: Rules, checkpoints: Checkpoints) -> tuple[_SampleFit, StoredOrder]:
         source, donors = self.source, _read_optional_donors(self.source, self.options)
-        sample_size = get_sample_size(self.options) if rules == Rules.CURRENT else source.cell_count
+        sample_size = get_sample_size(self.options) if rules >= Rules.RELEASE_0_5 else source.cell_count
         sampling = plan_sampling(count_codes(donors.indices, max(len(donors.names), 1)), sample_size)
         if not checkpoints.find_file(_SAMPLE_RUN_NAME):
             checkpoints.delete_file(_FIT_NAME)
@@ -245,7 +245,7 @@ class _Preparation(NamedTuple):
             fit.description,
             checksums=checksums,
             empty_cell_count=fit.description.empty_cell_count + int(order.sizes[-1]),
-            source_hash=compute_source_hash(self.source, self.workers) if rules < Rules.CURRENT else None,
+            source_hash=compute_source_hash(self.source, self.workers) if rules < Rules.RELEASE_0_5 else None,
         )
         for lineages, arrays in fit.earlier_calls:
             if self.expected_digest == description.compute_digest(fit.secret):

@@ -9,6 +9,7 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import MAX_SHIFTED_BACKGROUND, PooledFeatures
 from fedmatch.datasets.preparation.blocks import Block, map_selected_rows
+from fedmatch.datasets.preparation.distortion import DistortionCheck
 from fedmatch.datasets.preparation.noise import DonorNoise
 from fedmatch.datasets.preparation.normalization import get_normalization, normalize_block
 from fedmatch.datasets.preparation.pooling import Membership, Pooler, PoolMeans, create_membership
@@ -16,9 +17,9 @@ from fedmatch.datasets.preparation.pools import (
     Contributors,
     Pools,
     add_contributor,
-    compute_signal,
     create_contributors,
-    sum_products,
+    reduce_means,
+    reduce_value,
 )
 from fedmatch.datasets.preparation.transposition import Column, ColumnFile, generate_column_files
 from fedmatch.datasets.preparation.workers import Workers
@@ -52,18 +53,18 @@ def _add_column(values: Array, members: Array, groups: Array, background: float,
 
 @compile_borrowing
 def _add_capped_column(
-    values: Array, members: Array, pools: Pools, background: float, pool_sums: Array, stratum_sums: Array
+    values: Array, members: Array, groups: Array, pools: Pools, background: float, pool_sums: Array, stratum_sums: Array
 ) -> None:
-    """A row of `stratum_sums` has the capped values, their squares, and the signals without caps or suppression."""
+    """`pool_sums` has the capped values. A row of `stratum_sums` has the reweighted ones, and their squares."""
     for entry in range(len(members)):
         metacell, stratum = _split_member(members[entry])
         pool, value = pools.indices[metacell], values[entry]
         cap = pools.caps[pool]
         capped = np.float64(value if value < cap else cap) if pool else 0.0
         pool_sums[pool] += capped
-        stratum_sums[stratum, 0] += capped
-        stratum_sums[stratum, 1] += capped * capped
-        stratum_sums[stratum, 2] += compute_signal(value, background)
+        reduced = reduce_value(capped, groups[stratum], pools.reductions, pool, background)
+        stratum_sums[stratum, 0] += reduced
+        stratum_sums[stratum, 1] += reduced * reduced
 
 
 def _find_counted_rows(dataset: PreparedDataset) -> tuple[Array, Array]:
@@ -78,13 +79,16 @@ def _read_membership(dataset: PreparedDataset, rows: Array, order: Array, donors
     if dataset.metacell_clusters is not None and donors is not None:
         clusters = dataset.metacell_clusters[:]
         noise = DonorNoise(dataset.noise_secret, dataset.donor_names, dataset.feature_names, clusters, donors)
-        noise = noise._replace(has_equal_weights=dataset.has_equal_weights)
+        noise = noise._replace(
+            has_equal_weights=dataset.has_equal_weights, fits_gains_jointly=not dataset.has_outdated_pools
+        )
     metacells, neighbors = (
         dataset.find_contributing_metacells()[rows],
         dataset.neighbors[: dataset.shared_metacell_count],
     )
     membership = create_membership(metacells, order, donors, dataset.floors.min_donor_count, neighbors, noise)
-    return membership._replace(has_strict_floors=dataset.has_strict_floors)
+    lineages = None if dataset.pool_lineages is None else dataset.pool_lineages[:]
+    return membership._replace(has_strict_floors=dataset.has_strict_floors, lineages=lineages)
 
 
 class _ColumnPooler:
@@ -98,6 +102,7 @@ class _ColumnPooler:
             donors = dataset.restore_input_order(dataset.cell_donors[:])[self.input_rows]
         membership = _read_membership(dataset, self.input_rows, order, donors)
         self._pooler, is_shared = Pooler(membership), membership.metacells >= 0
+        self._check = DistortionCheck(membership, dataset.metacell_populations[: self._pooler.shared_count])
         strata = self._pooler.strata.indices if self._pooler.strata else membership.groups
         stratum_count = self._pooler.strata.cell_counts.size if self._pooler.strata else self._pooler.group_count
         # A further meta-cell, which is suppressed, and a further stratum take the local cells.
@@ -122,17 +127,15 @@ class _ColumnPooler:
         contributors = create_contributors(pooler.shared_count + 1, pooler.group_count)
         _add_column(column.values, members, self._stratum_groups, background, contributors)
         pools = pooler.build_pools(contributors, background)
-        sums, stratum_sums = np.zeros(len(pools.caps)), np.zeros((len(self._stratum_groups), 3))
+        sums, stratum_sums = np.zeros(len(pools.caps)), np.zeros((len(self._stratum_groups), 2))
         padded_pools = pools._replace(indices=np.append(pools.indices, np.uint32(0)))
-        _add_capped_column(column.values, members, padded_pools, background, sums, stratum_sums)
-        means, stratum_sums = np.append(background, sums[1:] / pools.cell_counts[1:]), stratum_sums[:-1].T.copy()
-        mean = sum_products(means, pools.cell_counts) / pooler.shared_cell_count
-        squares = sum_rows(stratum_sums[1:2])[0] + pools.cell_counts[0] * background * background
-        deviation = np.sqrt(max(squares / pooler.shared_cell_count - mean * mean, 0))
-        group_signals = np.bincount(self._stratum_groups[:-1], stratum_sums[2])
-        pooled = PoolMeans(pools, means.astype(np.float32), deviation, group_signals)
+        _add_capped_column(column.values, members, self._stratum_groups, padded_pools, background, sums, stratum_sums)
+        means = reduce_means(pools, np.append(background, sums[1:] / pools.cell_counts[1:]))
+        stratum_sums = stratum_sums[:-1].T.copy()
+        deviation = pooler.compute_deviation(pools, means, stratum_sums, background)
+        pooled = PoolMeans(pools, means.astype(np.float32), deviation)
         if pooler.strata:
-            pooler.add_noise(pooled, stratum_sums[:2], feature, background)
+            pooler.add_noise(pooled, stratum_sums, feature, background)
         return pooled
 
     def pool_column(self, column: Column, feature: int) -> PooledFeatures:
@@ -146,17 +149,19 @@ class _ColumnPooler:
         if levels and (unshifted := levels.subtract_levels(*column)) is not None:
             column, background, is_centered = Column.compress_values(unshifted), 0.0, True
         pooled = self._average_column(column, feature, background)
-        values, is_suppressed = pooled.values, self._pooler.is_suppressed(pooled, background)
+        values = pooled.values
         is_background = values == background
         if background and is_background.any():
             deficits = Column.compress_values(np.maximum(background - column.expand_values(len(self._cells)), 0))
             minima = -np.inf if self._is_scaled else np.minimum(values, 0)  # Noise can overshoot.
             values = np.maximum(values - self._average_column(deficits, feature, 0.0).values * is_background, minima)
+        is_distorted = self._check.flag_populations(column, values, background)
+        is_distorted &= len(pooled.means) > 1 or bool(np.ptp(values))  # A withheld feature must equal an absent one.
         if is_centered and (self._is_scaled or is_background.all()):
             # A source's centre includes suppressed and local cells, so the z-score of a zero count would reveal them.
             signals, sizes = values - values.min(), self._pooler.sizes
             values = (signals - sum_rows(signals[None] * sizes) / sizes.sum()).astype(np.float32)
-        return PooledFeatures(values[None], np.array([pooled.deviation], np.float32), np.array([is_suppressed]))
+        return PooledFeatures(values[None], np.array([pooled.deviation], np.float32), is_distorted[None])
 
 
 def map_pooled_features(

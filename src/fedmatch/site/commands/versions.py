@@ -75,7 +75,7 @@ def is_outdated(layout: SiteLayout, current: Registration, options: PrepareOptio
     """Return whether `current` is unusable, or has a lower floor or another rule on mixing than `options`."""
     with suppress(DamagedDatasetError):
         dataset = open_dataset(layout, current.info.digest)
-        if dataset.has_weak_floors or dataset.misrepresented_lineages:
+        if dataset.has_outdated_pools:
             return True
     return (
         current.options.min_metacell_size < options.min_metacell_size

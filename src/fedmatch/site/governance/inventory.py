@@ -87,6 +87,8 @@ def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Polic
         policy.get_rules(info.name).check_dataset(dataset)
     except PolicyError as error:
         return f"it does not meet the floors: {error}; {command}"
+    if dataset.has_outdated_pools:
+        return f"it has the donor floor of a release before 0.6.0, so it releases no genes or markers; {command}"
     return None
 
 
