@@ -42,6 +42,8 @@ from fedmatch.site.storage.catalog import list_all_registrations, list_registrat
 from fedmatch.site.storage.cells import get_manifest
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.records import find_ledger_damage
+from fedmatch.site.storage.replays import find_replay_obstacle
+from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.source_check import check_source_is_unchanged
 from fedmatch.site.storage.workers import WORKER_FILE, read_worker_config
 from fedmatch.storage.files import create_directory
@@ -309,6 +311,11 @@ def _check_copies(directory: Path) -> str:
 def _check_results(directory: Path) -> str:
     layout = load_layout(directory)
     if run_ids := list_incomplete_runs(layout):
+        storage = RunStorage(layout)
+        for record in (record for record in list_runs(layout) if record.run_id in run_ids):
+            if not (storage.has_result(record.run_id) or find_replay_obstacle(record)):
+                with suppress(OSError):  # No scrubber lists such a run, and a withdrawal would make its loss final.
+                    storage.request_replay(record.run_id)
         raise InputError(
             f"{len(run_ids)} run(s), such as {run_ids[0]}, have lost their result or a received release; "
             "`fedmatch site export` names the remedy, and `fedmatch site remove-run` discards a run"

@@ -248,6 +248,19 @@ def test_full_mirror_stops_outcomes_and_arrays_but_no_removal(sites):
     assert list_audit_kinds(site.layout, record) == ["scores"]
 
 
+def test_segment_of_a_failed_commit_is_deleted_once_the_disk_allows_it(sites, monkeypatch):
+    record, site = start_run(sites), sites.rna
+    apply_whole_log(site)
+    with fill_mirror(site.layout), monkeypatch.context() as patch:
+        assert "No space" in send_step(sites, record).reason
+        patch.setattr(WriteAheadLog, "delete_files", Mock(side_effect=OSError("the deletion has failed")))
+        site.call(site.host.state.apply_log())
+    assert LogSegments(site.layout).list_names()
+    assert isinstance(send_step(sites, record), messages.StepOutput)
+    site.call(site.host.state.apply_log())
+    assert not LogSegments(site.layout).list_names()
+
+
 def test_outcome_that_follows_a_failed_one_wins_after_a_restart(sites, monkeypatch):
     monkeypatch.setattr(WriteAheadLog, "_erase_frames", lambda *_: None)  # That can fail too.
     site, record, second = sites.protein, sites.create_run(), replace(FAILURE, reason="the second")

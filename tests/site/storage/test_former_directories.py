@@ -50,6 +50,13 @@ def test_former_directory_is_named_until_it_is_deleted(site, external_mirror, se
     claim_mirror(site.layout, "north")
 
 
+@pytest.mark.parametrize("setting", ["mirror_directory", "data_directory"])
+def test_directory_that_was_moved_and_linked_is_not_a_former_one(site, external_mirror, tmp_path, setting):
+    move_and_link(getattr(site.layout, setting), tmp_path / "larger-disk")
+    claim_mirror(load_layout(site.layout.directory), "north")
+    site.withdraw_donor("blood", "P1")
+
+
 def test_copy_of_a_site_does_not_answer_for_the_directories_of_its_original(site, cohort, tmp_path):
     site.prepare_cells("blood", cohort)
     claim_mirror(load_layout(shutil.copytree(site.layout.directory, tmp_path / "copy")), "north")

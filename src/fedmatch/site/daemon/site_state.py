@@ -77,6 +77,8 @@ class SiteState:
         self._deciding_run_ids: set[str] = set()
         """The runs with an outcome in flight."""
         self._has_progress, self._apply_lock = asyncio.Event(), asyncio.Lock()
+        self._undeleted_segments: list[Segment] = []
+        """Those of failed commits whose files could not be deleted either."""
         self._apply_error: Exception | None = None
         self._recover_log()
         self.files.may_be_logged = self._may_have_logged_checkpoint
@@ -242,8 +244,10 @@ class SiteState:
     async def _delete_empty_segments(self, segments: Sequence[Segment]) -> None:
         """Each failed commit ends a segment, and they must not accumulate while a disk is full."""
         for segment in (segment for segment in segments if not segment.entries):
-            with suppress(OSError):  # The next start tries again.
+            try:
                 await self.call_in_thread(self._log.delete_files, segment)
+            except OSError:
+                self._undeleted_segments.append(segment)
             self._log.segments.remove(segment)
 
     def _apply_segments(self, segments: Sequence[Segment], cursors: Mapping[str, Cursor]) -> None:
@@ -262,6 +266,10 @@ class SiteState:
             self._apply_run_entries(run_id, entries)
         for segment in segments:
             self._log.delete_files(segment)
+        with suppress(OSError):  # The next call tries again.
+            while self._undeleted_segments:
+                self._log.delete_files(self._undeleted_segments[-1])
+                self._undeleted_segments.pop()
 
     def _is_erased(self, run_id: str, record: RunRecord | None) -> bool:
         return self.files.is_removed(run_id) or (record is not None and self._is_withdrawn(record))

@@ -14,6 +14,7 @@ import msgspec
 from fedmatch.errors import UnavailableError
 from fedmatch.site.state import kinds
 from fedmatch.site.state.content import read_content, write_content
+from fedmatch.storage.files import is_any_of
 from fedmatch.storage.mount_points import find_mount_point, pin_mount_point
 
 _MOUNT_POINTS_FILE = "mount-points"
@@ -59,13 +60,15 @@ def _may_hold_erasable_files(directory: Path) -> bool:
     return False
 
 
-def _describe_former_directory(node_directory: Path, directory: Path, mount_point: Path) -> str | None:
+def _describe_former_directory(layout: kinds.Directories, directory: Path, mount_point: Path) -> str | None:
     """Return why the site must not forget `directory`. A copy's record also has those inside its original."""
     owner = next((parent for parent in directory.parents if os.path.lexists(parent / _MOUNT_POINTS_FILE)), None)
-    if owner not in (None, node_directory.resolve()):
+    if owner not in (None, layout.directory.resolve()):
         return None
     if not _is_mounted(directory, mount_point):
         return f"{directory}, whose volume is not mounted at {mount_point}"
+    if is_any_of(directory, (layout.data_directory, layout.mirror_directory)):  # It has been moved, and linked.
+        return None
     return f"{directory}, which still holds its files" if _may_hold_erasable_files(directory) else None
 
 
@@ -77,7 +80,7 @@ def record_mount_points(layout: kinds.Directories, former_directories: Iterable[
     mount_points = recorded | {path: _find_own_mount_point(layout.directory, path) for path in added}
     descriptions = []
     for path in sorted(mount_points.keys() - current):
-        if description := _describe_former_directory(layout.directory, path, mount_points[path]):
+        if description := _describe_former_directory(layout, path, mount_points[path]):
             descriptions.append(description)
         else:
             del mount_points[path]

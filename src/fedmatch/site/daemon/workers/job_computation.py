@@ -66,7 +66,7 @@ def _run_job(layout: SiteLayout, registration: Registration, job: Job) -> JobRes
     return KINDS[job.request.kind].compute_release(job.request, sender, dataset, result.arrays)
 
 
-def _convert_error(job: Job, error: FedmatchError | OSError) -> Rejected:
+def _convert_error(job: Job, error: FedmatchError | OSError, is_imported: bool = True) -> Rejected:
     if isinstance(error, ReleaseError):
         return Rejected("failed", str(error))
     if isinstance(error, PolicyError):
@@ -74,6 +74,10 @@ def _convert_error(job: Job, error: FedmatchError | OSError) -> Rejected:
     _LOGGER.error("cannot read dataset %s for a release or a filter: %s", job.dataset_name, error)
     if isinstance(error, UnavailableError | OSError):
         return Rejected("unavailable", "the cells, the dataset or the result cannot be read now; see the site's log")
+    if not is_imported:
+        return Rejected(
+            "failed", "the cells have not been imported since an upgrade; the steward must run `fedmatch check`"
+        )
     return Rejected(
         "failed",
         "the source differs from the imported cells; the steward must repeat `fedmatch site prepare`",
@@ -81,13 +85,13 @@ def _convert_error(job: Job, error: FedmatchError | OSError) -> Rejected:
 
 
 def compute_output(directory: Path, job: Job) -> JobOutput:
-    source_digest = None
+    source_digest, is_imported = None, True
     try:
         registration = find_version(layout := load_layout(directory), job.dataset_name, job.dataset_digest)
-        source_digest = registration.read_source_state().digest
+        source_digest, is_imported = registration.read_source_state().digest, registration.manifest is not None
         return JobOutput(_run_job(layout, registration, job), source_digest)
     except MemoryError as error:
         return JobOutput(_convert_error(job, UnavailableError(describe_memory_error(error))), None)
     except (FedmatchError, OSError) as error:
-        rejection = _convert_error(job, error)
+        rejection = _convert_error(job, error, is_imported)
         return JobOutput(rejection, None if rejection.kind == "unavailable" else source_digest)
