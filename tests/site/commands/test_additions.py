@@ -214,3 +214,12 @@ def test_source_with_one_cell_of_another_batch_does_not_replace_it(steward, firs
     path = steward.write_source(anndata.concat([second, first[:1], create_cells(7, 3)]), "second.h5ad")
     with pytest.raises(InputError, match="a few cells of another batch"):
         steward.prepare_files(path, metacell_count=25)
+
+
+def test_repeated_batch_cannot_exclude_the_donors_of_another_one(steward, first):
+    steward.add_files(steward.write_source(create_cells(4, 3), "second.h5ad"), value_scale="counts")
+    path = steward.write_source(create_cells(0, 7), "second.h5ad")
+    with pytest.raises(InputError, match="another batch has the donors 'P0', 'P1', 'P2', 'P3'"):
+        steward.prepare_files(path, metacell_count=25, exclusions=["donor=P0,P1,P2,P3"])
+    steward.prepare_files(path, metacell_count=25)
+    steward.assert_stored_cells(create_cells(0, 7))

@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedmatch.cli.node import parse_server
+from fedmatch.datasets.sources.base import Exclusion, SourceOptions
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.site.commands.prepare import restore_dataset
@@ -285,3 +286,30 @@ def test_dataset_that_follows_a_reverted_swap_is_prepared_again_after_its_loss(s
         shutil.rmtree(directory)
     restore_dataset(site.layout, version, thread_count=1)
     assert site.count_cells("blood") == REMAINING_COUNTS
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_swap_is_corrected_for_cells_that_the_source_now_leaves_out(site, cohort, is_deleted):
+    site.prepare_cells("blood", rename_donors(cohort, SWAPPED_IDS))
+    cells, source = cohort[get_persons(cohort) != 1], SourceOptions()
+    if not is_deleted:
+        cells, source = cohort, SourceOptions(exclusions=(Exclusion("donor", ("P1",)),))
+    site.prepare_cells("blood", cells, source=source, reassigns_donors=True)
+    site.withdraw_donor(None, "P1", cohort="default")
+    assert site.count_cells("blood", 0) == REMAINING_COUNTS
+
+
+def test_stored_cells_that_turn_out_to_be_an_excluded_persons_are_a_question(site, cohort):
+    site.prepare_cells("blood", cohort)
+    rows = np.arange(len(cohort))
+    cohort.obs["donor"] = np.where(
+        rows == 0, "doublet", np.where((get_persons(cohort) == 1) & (rows < 120), "P9", cohort.obs["donor"])
+    )
+    source = SourceOptions(exclusions=(Exclusion("donor", ("P9", "doublet")),))
+    with pytest.raises(
+        InputError, match=r"persons:\n  donor 'P9' of cohort default has 20 cells [^\n]* 'P1' [^\n]*\nIf"
+    ):
+        site.prepare_cells("blood", cohort, source=source)
+    site.prepare_cells("blood", cohort, source=source, reassigns_donors=True)
+    site.withdraw_donor(None, "P9", cohort="default")
+    assert site.count_cells("blood", 0) == [200, 180, 200, 200, 200, 200]

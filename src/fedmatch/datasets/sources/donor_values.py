@@ -49,6 +49,12 @@ def _is_combination(value: str, values: Collection[str]) -> bool:
     return any(start != end and start in values and end in values for start in first for end in last)
 
 
+def list_invalid_values(values: Sequence[str]) -> list[str]:
+    """Return those of the distinct `values` of a donor column that denote no single donor."""
+    value_set = set(values)
+    return [value for value in values if _is_placeholder(value) or _is_combination(value, value_set)]
+
+
 def check_donor_values(column: str, values: Sequence[str], cell_count: int) -> None:
     """Raise InputError unless the distinct `values` of `column` can be different donors of `cell_count` cells."""
     max_donor_count = max(_MAX_UNCHECKED_DONOR_COUNT, cell_count // _MIN_MEAN_CELL_COUNT)
@@ -57,8 +63,7 @@ def check_donor_values(column: str, values: Sequence[str], cell_count: int) -> N
             f"donor column {column!r} seems to describe cells rather than donors: it has {len(values):,} values for "
             f"{cell_count:,} cells; pass the column that identifies each cell's donor"
         )
-    value_set = set(values)
-    if invalid_values := [value for value in values if _is_placeholder(value) or _is_combination(value, value_set)]:
+    if invalid_values := list_invalid_values(values):
         exclusion = ",".join(value.replace(",", r"\,") for value in invalid_values if value.strip())
         option = f" with --exclude {shlex.quote(f'{column}={exclusion}')}" if exclusion else ""
         raise InputError(

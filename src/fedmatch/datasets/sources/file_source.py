@@ -1,5 +1,6 @@
 """A source that consists of one or more files."""
 
+import copy
 import re
 import tempfile
 import zlib
@@ -413,6 +414,13 @@ class FileSource(CellSource):
             self._rows = np.flatnonzero(~is_excluded)
             self._details["excluded cells"] = f"{np.count_nonzero(is_excluded):,}"
             self._matrix, self.cell_count = RowSubset(self._matrix, self._rows), len(self._rows)
+
+    def include_excluded_cells(self) -> "FileSource":
+        """Return a view with every row, which is valid while this source is open."""
+        view = copy.copy(self)
+        view._rows, view._matrix = None, StackedMatrix(self._matrices)
+        view.cell_count = view._matrix.row_count
+        return view
 
     def get_file_rows(self) -> dict[str, range]:
         offsets = np.cumsum([0, *(matrix.row_count for matrix in self._matrices)])

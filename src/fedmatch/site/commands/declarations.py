@@ -57,14 +57,16 @@ def list_exclusions(current: Registration) -> tuple[Exclusion, ...]:
     return _merge_exclusions(exclusions)
 
 
-def _check_donor_exclusions(current: Registration, exclusions: Iterable[Exclusion]) -> None:
-    stored_ids = _list_stored_ids(current.manifest)
-    values = (value for item in exclusions if item.column == current.options.donor_column for value in item.values)
+def check_donor_exclusions(name: str, manifest: Manifest | None, exclusions: Iterable[Exclusion]) -> None:
+    """Refuse a new exclusion of a donor whom `manifest` keeps, because the next import of their batch drops them."""
+    stated = (item for item in exclusions if not isinstance(item, InheritedExclusion))
+    values = (value for item in stated if manifest and item.column == manifest.donor_column for value in item.values)
+    stored_ids = _list_stored_ids(manifest)
     if values_of_stored := [value for value in values if normalize_id(value) in stored_ids]:
         raise InputError(
-            f"--exclude applies to every later import of dataset {current.info.name}, which has the donors "
-            f"{list_names(values_of_stored)}; delete their rows from the added files, or omit --add and this --exclude "
-            "to replace their batch"
+            f"--exclude applies to every later import of dataset {name}, in which another batch has the donors "
+            f"{list_names(values_of_stored)}; delete their rows from this source, or omit --add and this --exclude to "
+            "replace their batch too"
         )
 
 
@@ -82,7 +84,7 @@ def inherit_source_options(current: Registration, origin: Origin, *, is_addition
     )
     exclusions = [item for item in stated if item.values]
     if is_addition:
-        _check_donor_exclusions(current, exclusions)
+        check_donor_exclusions(current.info.name, current.manifest, exclusions)
     options = replace(
         options, exclusions=(*(InheritedExclusion(item.column, item.values) for item in inherited), *exclusions)
     )

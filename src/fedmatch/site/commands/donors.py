@@ -18,7 +18,7 @@ from fedmatch.site.donors.assignment import assign_cells
 from fedmatch.site.donors.declaration import Declaration
 from fedmatch.site.donors.imports import DonorAdmission
 from fedmatch.site.donors.joins import JoinedSource, hash_cell_names
-from fedmatch.site.donors.overlap import find_overlap
+from fedmatch.site.donors.overlap import join_own_versions
 from fedmatch.site.donors.records import DonorId, RegistryEntry
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.storage.catalog import Registration, ReportProgress, find_registration
@@ -74,14 +74,14 @@ def assign_earlier_versions(layout: SiteLayout, current: Registration, thread_co
     ids = list(dict.fromkeys(items[0] for items in owners))
     restore_cells(layout, current, thread_count=thread_count)
 
-    def lacks_donors(version: Registration) -> bool:
-        return version.info.name == name and (name, version.info.digest) not in registry.attributions
-
+    digests = {
+        item.info.digest for item in current.predecessors if (name, item.info.digest) not in registry.attributions
+    }
     with open_cells(layout, name, manifest) as cells:
         indices = np.array([ids.index(items[0]) for items in owners], np.int32)[cells.get_partition_indices()]
         values = [item.text for item in ids]
         source = JoinedSource(name, hash_cell_names(cells), cells.has_positional_names, indices, values)
-        joins = find_overlap(layout, registry, cells, source, None, lacks_donors, workers).joins.values()
+        joins = list(join_own_versions(layout, registry, cells, source, digests, workers))
     # The cells of a pool that a correction has left do not show whose an earlier version's are.
     pools = [ids.index(items[0]) for items in owners if len(items) > 1]
     joins_of_persons = (

@@ -15,6 +15,7 @@ from fedmatch.datasets.sources.scale import AmbiguousScaleError
 from fedmatch.datasets.store.manifest import Batch, Manifest, Origin
 from fedmatch.errors import InputError
 from fedmatch.site.commands.declarations import (
+    check_donor_exclusions,
     check_measurements,
     describe_exclusions,
     inherit_source_options,
@@ -145,6 +146,7 @@ def _combine_with_current(
     if is_addition or len(earlier.batches) > 1:
         _restore_other_batches(layout, staging, current, earlier, indices)
         manifest, index = insert_batch(staging, name, earlier, plan.manifest, indices, is_addition)
+        check_donor_exclusions(name, manifest, plan.options.source.exclusions)
         check_measurements(name, manifest.batches[:index] + manifest.batches[index + 1 :], batch)
         plan = replace(plan, manifest=admission.label_partitions(manifest, [manifest.batches[index]]))
         if index:

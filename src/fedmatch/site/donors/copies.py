@@ -185,10 +185,15 @@ def iterate_comparisons(
     donor_indices: Array,
     workers: Workers,
     own_name: str = "",
+    select_version: Callable[[Registration | None], bool] = lambda version: True,
 ) -> Iterator[Comparison]:
-    """`compute_hashes` returns the hashes of the cells over the given features, or None if they are unknown."""
+    """`compute_hashes` returns the hashes of the cells over the given features, or None if they are unknown.
+
+    `select_version` gets None for erased cells.
+    """
     for features, candidates in _list_candidates(layout, registry, side, set(feature_names), workers, own_name).items():
-        if (cells := compute_hashes(features)) is None:
+        candidates = [item for item in candidates if select_version(item.version)]
+        if not candidates or (cells := compute_hashes(features)) is None:
             continue
         for name, digest, read_cells, version in candidates:
             try:

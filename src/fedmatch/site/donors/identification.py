@@ -25,6 +25,7 @@ class SourceDonors(NamedTuple):
     values: Sequence[str]
     """The values of the donor column; empty without one."""
     names_digests: Sequence[str]
+    """One for each of the first `values`. Any further value is only in excluded rows."""
     copies: Sequence[Copy]
 
 
@@ -77,6 +78,15 @@ def identify_donors(
     undeclared = (value for value in ids if value not in proven_ids and ids[value].normal_form not in mapped_forms)
     _check_no_known_ids(registry, map(ids.__getitem__, undeclared))
     return cohort, ids
+
+
+def identify_excluded_donors(
+    registry: Registry, source: SourceDonors, declaration: Declaration, cohort: str
+) -> dict[str, DonorId]:
+    """Return the ids that only excluded rows have. None of their cells is stored, so they raise no question."""
+    values = source.values[len(source.names_digests) :]
+    proven_ids = _find_proven_ids(registry, source) if values and not declaration.cohort else {}
+    return {value: proven_ids.get(value) or DonorId.create(cohort, value) for value in values}
 
 
 def create_aliases(

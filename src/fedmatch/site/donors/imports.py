@@ -17,10 +17,11 @@ from fedmatch.errors import InputError
 from fedmatch.site.donors.assignment import assign_cells
 from fedmatch.site.donors.columns import check_other_columns
 from fedmatch.site.donors.declaration import Declaration
+from fedmatch.site.donors.excluded_cells import read_unfiltered_source
 from fedmatch.site.donors.hashes import format_names_digests, sum_name_hashes
-from fedmatch.site.donors.identification import SourceDonors, create_aliases, identify_donors
+from fedmatch.site.donors.identification import SourceDonors, create_aliases, identify_donors, identify_excluded_donors
 from fedmatch.site.donors.joins import JoinedSource, hash_cell_names
-from fedmatch.site.donors.overlap import Overlap, find_overlap
+from fedmatch.site.donors.overlap import Overlap, find_overlap, join_own_versions
 from fedmatch.site.donors.reassignment import Reassignment, reassign_cells
 from fedmatch.site.donors.records import (
     DEFAULT_COHORT,
@@ -76,6 +77,22 @@ class DonorAdmission:
         key = self._name, self._current.info.digest if self._current else ""
         return self._stored.attributions.get(key) or Attribution(*key, DEFAULT_COHORT, {})
 
+    def _describe_source(
+        self, source: CellSource, indices: Array, values: Sequence[str], kind: ImportKind
+    ) -> JoinedSource:
+        batches = self._current.manifest.batches if self._current and self._current.manifest else ()
+        return JoinedSource(
+            self._name,
+            hash_cell_names(source),
+            source.has_positional_names,
+            indices,
+            values,
+            kind.is_addition,
+            kind.is_synthetic or self._name in self._declaration.unrelated_names,
+            kind.has_same_files,
+            any(map(kind.has_same_files, batches)),
+        )
+
     def _find_overlap(
         self, source: CellSource, indices: Array, values: Sequence[str], workers: Workers, kind: ImportKind
     ) -> tuple[SourceDonors, Overlap]:
@@ -84,27 +101,36 @@ class DonorAdmission:
                 return self._declaration.reassigns_donors
             return bool(values) and version.info.name == self._name
 
-        digest, name_hashes = self._current.info.digest if self._current else None, hash_cell_names(source)
-        has_unrelated_names = kind.is_synthetic or self._name in self._declaration.unrelated_names
-        joined = JoinedSource(
-            self._name,
-            name_hashes,
-            source.has_positional_names,
-            indices,
-            values,
-            kind.is_addition,
-            has_unrelated_names,
-            kind.has_same_files,
-            any(
-                map(
-                    kind.has_same_files,
-                    self._current.manifest.batches if self._current and self._current.manifest else (),
-                )
-            ),
+        digest, joined = (
+            self._current.info.digest if self._current else None,
+            self._describe_source(source, indices, values, kind),
         )
         overlap = find_overlap(self._layout, self._stored, source, joined, digest, is_join_needed, workers)
-        digests = format_names_digests(sum_name_hashes(name_hashes, indices, len(values))) if values else []
+        digests = format_names_digests(sum_name_hashes(joined.name_hashes, indices, len(values))) if values else []
         return SourceDonors(self._name, digest, values, digests, overlap.copies), overlap
+
+    def _join_excluded_cells(
+        self,
+        source: CellSource,
+        column: str,
+        donors: SourceDonors,
+        overlap: Overlap,
+        workers: Workers,
+        kind: ImportKind,
+    ) -> SourceDonors:
+        """Complete `overlap` with the stored cells that the source has, but leaves out. Return all its donors."""
+        if not (unfiltered := overlap.incomplete_digests and read_unfiltered_source(source, column, donors.values)):
+            return donors
+        joined, copies = self._describe_source(*unfiltered, kind), list(overlap.copies)
+        found = {copy[:4] for copy in copies}
+        for join in join_own_versions(
+            self._layout, self._stored, unfiltered.cells, joined, overlap.incomplete_digests, workers
+        ):
+            copies += [copy for copy in join.list_copies() if copy[:4] not in found]
+            if (key := (self._name, join.version.info.digest)) in overlap.joins:
+                overlap.joins[key] = join
+        overlap.copies = copies
+        return donors._replace(values=unfiltered.values, copies=copies)
 
     def examine_source(
         self, source: CellSource, donor_column: str | None, workers: Workers, kind: ImportKind | None = None
@@ -121,20 +147,25 @@ class DonorAdmission:
         donors, overlap = self._find_overlap(source, indices, values, workers, kind)
         self.repeated_batches = overlap.repeated_batches
         cohort, ids = identify_donors(stored, donors, declaration)
-        self._add_ids(cohort, ids)
+        if donor_column:
+            donors = self._join_excluded_cells(source, donor_column, donors, overlap, workers, kind)
+        all_ids = identify_excluded_donors(stored, donors, declaration, cohort) | ids
+        joined_values = [donors.values[copy.donor_index] for copy in donors.copies if values]
+        self._add_ids(cohort, ids | {value: all_ids[value] for value in joined_values})
         unrelated_names = {*declaration.unrelated_names, *set(self._attribution.unrelated_names) - {self._name}}
-        review = CopyReview(self._registry, donors, ids, unrelated_names, declaration.reassigns_donors)
+        review = CopyReview(self._registry, donors, all_ids, unrelated_names, declaration.reassigns_donors)
         if donor_column is None:
             review.check_anonymous_source()
             check_other_columns(self._registry, source, None, indices == 0, unrelated_names)
             return frozenset()
+        ordered_ids = [all_ids[value] for value in donors.values]
         anonymous_joins = [join for key, join in overlap.joins.items() if key not in stored.attributions]
         review.check_anonymous_datasets(is_assignment=bool(anonymous_joins))
         if not declaration.reassigns_donors:
             review.check_persons()
         review.check_returning_cells(stored, declaration, kind.is_addition)
         if declaration.reassigns_donors:
-            self._reassign_donors(review, overlap, [ids[value] for value in values])
+            self._reassign_donors(review, overlap, ordered_ids)
         review.check_cell_names(self._registry)
         self._source_donors = {
             value: Donor(ids[value], value, "", donors.names_digests[index]) for index, value in enumerate(values)
@@ -151,8 +182,7 @@ class DonorAdmission:
             rows_digest="",
         )
         assignments = (
-            assign_cells(self._layout, self._registry, self._attribution, join, [ids[value] for value in values])
-            for join in anonymous_joins
+            assign_cells(self._layout, self._registry, self._attribution, join, ordered_ids) for join in anonymous_joins
         )
         self._assignments = list(filter(None, assignments))
         if overlap.added_indices is not None:

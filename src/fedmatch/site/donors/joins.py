@@ -189,7 +189,7 @@ class _VersionJoiner:
         if not self._source.values or self._comparison.stored.donors[0] is None:
             return True
         forms = {normalize_id(self._comparison.stored.donors[index]) for index in np.unique(self._donors[cells])}
-        is_shared = np.array([normalize_id(value) in forms for value in self._source.values])
+        is_shared = np.array([*(normalize_id(value) in forms for value in self._source.values), False])
         return bool(2 * np.count_nonzero(is_shared[self._source.donor_indices[source_rows]]) > len(source_rows))
 
     def _select_renamed_donors(self, cells: slice) -> Array:

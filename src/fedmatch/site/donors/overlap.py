@@ -1,6 +1,7 @@
 """Everything that a source has in common with the cells that a site stores or has erased."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container, Iterator
+from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -25,6 +26,8 @@ class Overlap:
         """The joins that the caller needs, by dataset name and digest."""
         self.repeated_batches: dict[str, dict[int, bool]] = {}
         """The `Join.shared_batches` for the digest of each readable version of its own name."""
+        self.incomplete_digests: set[str] = set()
+        """The versions of its own name that have a cell which the source lacks, in a batch that it shares."""
         self.added_indices: set[int] | None = None
         """The source's donors with a cell that the name's current version lacks. None if that is unknown."""
 
@@ -81,9 +84,31 @@ def find_overlap(
             overlap.joins[version.info.name, version.info.digest] = join
         if version.info.name == source.dataset_name:
             overlap.repeated_batches[version.info.digest] = join.shared_batches
+            if any((rows[join.batch_ranges[index]] < 0).any() for index in join.shared_batches):
+                overlap.incomplete_digests.add(version.info.digest)
             if version.info.digest == current_digest:
                 overlap.added_indices = _list_added_indices(source.donor_indices, rows)
     found = {copy[:4] for copy in overlap.copies}
     copies = compare_feature_checksums(registry, cells, source.donor_indices, workers)
     overlap.copies += [copy for copy in copies if copy[:4] not in found]
     return overlap
+
+
+def join_own_versions(
+    layout: SiteLayout,
+    registry: Registry,
+    cells: CellSource,
+    source: JoinedSource,
+    digests: Container[str],
+    workers: Workers,
+) -> Iterator[Join]:
+    """Join `cells` with those versions `digests` of their own name that can be read."""
+
+    def select_version(version: Registration | None) -> bool:
+        return version is not None and version.info.name == source.dataset_name and version.info.digest in digests
+
+    arguments = cells.side, cells.feature_names, partial(hash_cells, cells, workers=workers), source.donor_indices
+    for comparison in iterate_comparisons(layout, registry, *arguments, workers, source.dataset_name, select_version):
+        assert comparison.version is not None
+        with suppress(DamagedDatasetError):
+            yield join_version(layout, source, comparison.version, comparison)[0]

@@ -51,6 +51,7 @@ def _find_new_owners(
     moves: dict[DonorId, list[tuple[frozenset[DonorId], DonorId]]] = defaultdict(list)
     for stored, source in owners:
         moves[donors[stored].id].append((registry.find_persons(donors[stored].owner_ids), ids[source]))
+    joined = {donors[stored].id for stored, source in pairs if source >= 0}
     for stored in (stored for stored, source in pairs if source < 0):
         donor, persons = donors[stored], registry.find_persons(donors[stored].owner_ids)
         copies = [item for item in unjoined_copies[stored] if _is_disputed(registry, donor, ids[item.donor_index])]
@@ -58,6 +59,11 @@ def _find_new_owners(
             *(item for old, item in moves[donor.id] if old & persons),
             *(ids[item.donor_index] for item in copies),
         }
+        if donor.id not in joined:  # If its id has taken another donor's cells, the two may have been swapped.
+            givers = (
+                other for other, source in owners if source >= 0 and registry.find_persons([ids[source]]) & persons
+            )
+            gained.update(item for other in givers for item in donors[other].owner_ids)
         if exact_ids := [ids[item.donor_index] for item in copies if item.is_exact]:
             owners[stored, -1] = tuple(exact_ids)
         elif not any(item.is_exact for item in unjoined_copies[stored]) and gained - set(donor.owner_ids):

@@ -143,7 +143,7 @@ class CopyReview:
             for value, donor in attribution.donors.items() if key[0] not in self._unrelated_names else ():
                 holders[donor.names_digest].append((*key, value, registry.find_persons(donor.owner_ids)))
         copies = []
-        for index, (item, names_digest) in enumerate(zip(self._ids, self._source.names_digests, strict=True)):
+        for index, (item, names_digest) in enumerate(zip(self._ids, self._source.names_digests, strict=False)):
             persons, is_withdrawn = registry.find_persons([item]), registry.has_withdrawn_person([item])
             agreeing_names = {name for name, *_, owners in holders[names_digest] if owners & persons}
             copies += [
@@ -188,7 +188,7 @@ class CopyReview:
         }
         indices.update(index for index, item in enumerate(self._ids) if item.normal_form in forms and not is_addition)
         listed_forms = set(map(normalize_id, declaration.donor_map))
-        ids = [self._ids[index] for index in sorted(indices)]
+        ids = [self._ids[index] for index in sorted(indices) if index < len(self._source.names_digests)]
         ids = [item for item in ids if not (stored.has_id(item) or item.normal_form in listed_forms)]
         if ids := [item for item in ids if not self._registry.has_withdrawn_person([item])]:
             raise InputError(
