@@ -73,12 +73,11 @@ def test_command_ends_without_a_traceback(directory, arguments, exit_code):
 
 
 OTHER_RUN = api.StatusReply(**msgspec.structs.asdict(create_status("cancelled", 1)))
-OTHER_ATLAS = atlas_api.AtlasStatus("other", 1, "succeeded", "researcher", 0.0, (), (), (), ())
 
 
 @pytest.mark.parametrize("method", ["get_status", "resume_run", "cancel_run", "remove_run", "get_atlas_status"])
 def test_reply_about_another_subject_is_no_answer(directory, monkeypatch, method):
-    view = atlas_api.AtlasView((f"researcher.other.000001.{16 * '0'}",), OTHER_ATLAS, frozenset(), frozenset())
+    view = atlas_api.AtlasView("other", (), (), None)
     reply = atlas_api.AtlasList([view], {}, frozenset()) if "atlas" in method else OTHER_RUN
     monkeypatch.setattr(ServerEndpoint, "post_request", lambda *_, **__: (200, msgspec.msgpack.encode(reply)))
     with pytest.raises(UnavailableError, match=f"concerns (other|{OTHER_RUN.run_id}) instead of"):

@@ -2,8 +2,11 @@
 
 import sys
 
+import pytest
+
 import fedmatch
 from fedmatch.deploy.nodes import get_start_arguments
+from fedmatch.errors import UnavailableError
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.atlas_export import load_atlas
 from tests.archives.archive import RELEASES, extract_archive
@@ -36,10 +39,13 @@ def test_atlas_names_each_node_to_upgrade_and_then_succeeds(tmp_path):
     cluster.start_processes()
     try:
         cluster.wait_until_ready()
+        with pytest.raises(UnavailableError, match="not answered: server-2; server server-2 has an older release"):
+            submit_atlas()
         upgrade_node("server-2")
         submit_atlas()
-        reason = "site rna has an older release of fedmatch and must be upgraded"
-        assert wait_for_status(client, "immune", lambda status: status.runs[0].reason == reason).state == "paused"
+        status = wait_for_status(client, "immune", lambda status: status.waiting_for == ("rna",))
+        assert status.state == "paused"
+        assert status.runs[0].reason == "site rna has an older release of fedmatch and must be upgraded"
         upgrade_node("rna")
         complete_atlas(client, "immune")
         for site in SIDES:

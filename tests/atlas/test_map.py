@@ -194,7 +194,7 @@ def test_map_names_every_site_that_refuses(cluster, client):
 def test_only_the_researcher_can_request_or_read_the_populations(cluster, client, tmp_path):
     issue_node(cluster.directory / "authority", tmp_path, "ada", "researcher")
     servers = AtlasServers(ServerPool(cluster.directory), "researcher")
-    request = PopulationRequest(servers.read_views("immune").views[0].keys[-1], "synthetic", ())
+    request = PopulationRequest(servers.read_atlas("immune").get_history("immune").keys[-1], "synthetic", ())
 
     def send_request(signer, key_owner):
         signed = Signed(body := msgspec.msgpack.encode(request), *sign_message(signer, body))

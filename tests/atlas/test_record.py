@@ -12,14 +12,13 @@ from fedmatch.deploy.nodes import Node, create_nodes, get_node_directory
 from fedmatch.errors import InputError
 from fedmatch.pki.authority import issue_node
 from fedmatch.pki.signatures import SignatureError, sign_message
-from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, AtlasSettings, RunProgress
+from fedmatch.protocol.atlas import AtlasRecord, AtlasSettings
 from fedmatch.protocol.messages import Cursor, DatasetInfo
 from fedmatch.protocol.records import RunCommand, Signed
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.replication import ledger
 from fedmatch.replication.atlas_verifier import verify_atlas
 from fedmatch.replication.verifier import RecordVerifier
-from fedmatch.server.atlases.status import get_atlas_status
 from fedmatch.transport.config import NodeConfig
 
 SETTINGS = AtlasSettings("type")
@@ -97,23 +96,6 @@ def test_only_the_researchers_own_record_is_valid(directory, record, create_vers
     for arguments, message in cases:
         with pytest.raises(SignatureError, match=message):
             verify(*arguments)
-
-
-def test_record_that_lacks_runs_never_counts_as_succeeded(create_version):
-    part = create_version().split_parts()["a"]
-    progress = AtlasProgress(part.key, {run.run_id: RunProgress(9, "succeeded", has_labels=True) for run in part.runs})
-    status = get_atlas_status(part, progress, {}, {}, {"b", "c"})
-    assert (status.state, status.waiting_for) == ("paused", ("b", "c"))
-
-
-def test_sites_with_different_alignments_fail_the_atlas(create_version):
-    record = create_version()
-    runs = {run.run_id: RunProgress(9, "succeeded", has_labels=True) for run in record.runs}
-    states = [
-        get_atlas_status(record, AtlasProgress(record.key, runs, digests), {}, {}, set()).state
-        for digests in ({"a": "1", "b": "1"}, {"a": "1", "b": "1", "c": "1"}, {"a": "1", "b": "1", "c": "2"})
-    ]
-    assert states == ["running", "succeeded", "failed"]
 
 
 def test_datasets_that_no_runs_connect_cannot_share_axes(create_version):

@@ -119,7 +119,7 @@ def connect_servers(consortium):
 
 
 def get_newest_key(consortium, name):
-    return connect_servers(consortium).read_views(name).views[0].keys[-1]
+    return connect_servers(consortium).read_atlas(name).get_history(name).keys[-1]
 
 
 def sign_request(consortium, request):
@@ -424,11 +424,11 @@ def test_releases_are_refused_by_default_and_end_with_a_withdrawal(consortium):
     wait_for_status(client, "atlas-pending", lambda status: "lacks atlas_embedding = true" in (status.reason or ""))
     consortium.withdraw_donor(name, donor := cells.obs["donor"].iloc[0])
     with consortium.restrict_policy(**dict.fromkeys(ATLAS_KEYS, True)):
-        wait_for_status(client, "atlas-pending", lambda status: "has been withdrawn" in (status.reason or ""))
+        status = client.wait_for_atlas("atlas-pending", timeout_seconds=60)
+        assert status.state == "failed" and "has withdrawn a donor" in status.reason
         for table in PLAIN_TABLES:
             with pytest.raises(InputError, match="a donor has been withdrawn"):
                 receive_populations(consortium, first_key, name, table=table)
-    client.cancel_atlas("atlas-pending")
     assert not list_summaries(consortium, get_newest_key(consortium, "atlas-pending"))
     entry_counts = {table: len(list_entries(consortium, table, name)) for table in PLAIN_TABLES}
     assert entry_counts == dict.fromkeys(PLAIN_TABLES, 0) | {"populations": 1}

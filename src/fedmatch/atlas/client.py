@@ -4,17 +4,20 @@ import logging
 import re
 import time
 import warnings
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from fedmatch.atlas import plan
-from fedmatch.atlas.replies import AtlasReplies
+from fedmatch.atlas.decisions import AtlasDecider, create_start_proposal
+from fedmatch.atlas.replies import AtlasHistory, Version
 from fedmatch.atlas.servers import AtlasServers
+from fedmatch.atlas.status import get_atlas_status
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
 from fedmatch.lineages.overlap import SiteLineages, read_overlap
 from fedmatch.pki.identity import NAME_PATTERN
@@ -25,11 +28,13 @@ from fedmatch.protocol.atlas import (
     AtlasRecord,
     AtlasSettings,
     PopulationRequest,
+    RunProgress,
     describe_dataset,
 )
-from fedmatch.protocol.atlas_api import AtlasStatus, AtlasView
+from fedmatch.protocol.atlas_api import AtlasStatus
+from fedmatch.protocol.atlas_proposals import AtlasProposal
 from fedmatch.protocol.prefixes import expand_run_id
-from fedmatch.protocol.records import RUN_NAME_PATTERN, RunCommand, RunRecord, Signed
+from fedmatch.protocol.records import RUN_NAME_PATTERN, RunRecord, Signed
 from fedmatch.protocol.spec import SIDES, Side
 from fedmatch.transport.servers import ServerPool, encode_request
 
@@ -45,6 +50,46 @@ _POLL_SECONDS_PER_RUN = 0.002
 """A status reads every run's record. This keeps the cost of waiting constant for each run."""
 _WARNING_INTERVAL_SECONDS = 15.0
 _MAX_SETTINGS_BYTES = 100_000
+_MAX_ATTEMPT_COUNT = 8
+"""A command plans again whenever another transition wins its decision."""
+
+
+class _Atlas(NamedTuple):
+    history: AtlasHistory
+    version: Version
+    status: AtlasStatus
+    delay: str | None
+    """Why a decision is left open."""
+
+    @property
+    def is_end_unknown(self) -> bool:
+        """Whether release 0.5.0 has reported an outcome that the servers have lost since."""
+        return self.version.record.has_ended and not self.status.is_terminal
+
+
+def _create_atlas(history: AtlasHistory, delay: str | None = None) -> _Atlas:
+    if (version := history.current) is None:
+        raise UnavailableError(f"the servers have lost atlas {history.name}")
+    return _Atlas(history, version, get_atlas_status(*version, delay), delay)
+
+
+def _get_known_status(atlas: _Atlas) -> AtlasStatus:
+    if atlas.is_end_unknown:
+        sites = ", ".join(atlas.status.waiting_for) or "its sites"
+        raise UnavailableError(f"atlas {atlas.status.name} has ended, but {sites} must report its outcome again")
+    return atlas.status
+
+
+@contextmanager
+def _explain_failure(action: str, name: str) -> Iterator[None]:
+    try:
+        yield
+    except UnavailableError as error:
+        raise UnavailableError(f"the {action} of atlas {name} is not confirmed; repeat it: {error}") from error
+
+
+def _create_conflict_error(name: str) -> UnavailableError:
+    return UnavailableError(f"other clients keep changing atlas {name}; repeat the command")
 
 
 class AtlasClient:
@@ -52,54 +97,61 @@ class AtlasClient:
         self._directory, self._list_datasets = directory, list_datasets
         self._researcher = read_identity(directory).name
         self._servers = AtlasServers(pool, self._researcher)
+        self._decider = AtlasDecider(directory, self._servers, self._sign_statement)
 
     def _sign_statement(self, statement: msgspec.Struct) -> Signed:
         body = encode_request(statement)
         return Signed(body, *sign_message(self._directory, body))
 
-    def _read_views(self, name: str) -> AtlasReplies:
+    def _find_atlas(self, name: str) -> tuple[AtlasHistory, str | None, str | None]:
+        """Return the settled history, why a decision is left open, and why the servers may lack the whole atlas."""
         if not (isinstance(name, str) and re.fullmatch(NAME_PATTERN, name)):
             raise InputError(f"an atlas's name has 1 to 63 lower-case letters, digits and hyphens, got {name!r}")
-        return self._servers.read_views(name)
+        replies = self._servers.read_atlas(name)
+        return *self._decider.settle_history(replies.get_history(name)), replies.describe_omission()
 
-    def _find_view(self, name: str) -> AtlasView | None:
-        return next(iter(self._read_views(name).views), None)
-
-    def _read_view(self, name: str) -> AtlasView:
-        for view in (replies := self._read_views(name)).views:
-            if view.status.state != "removed":
-                return view
-        if cause := replies.describe_omission():
-            raise UnavailableError(f"atlas {name} is unknown, but an absent node may hold it: {cause}")
+    def _read_atlas(self, name: str, *, may_be_removed: bool = False) -> _Atlas:
+        history, delay, omission = self._find_atlas(name)
+        if history.current and (may_be_removed or not history.current.is_removed):
+            return _create_atlas(history, delay)
+        if delay or omission:
+            raise UnavailableError(delay or f"atlas {name} is unknown, but an absent node may hold it: {omission}")
         raise NotFoundError(f"researcher {self._researcher} has no atlas {name}; `fedmatch atlas list` shows all")
 
-    def _write_records(self, action: str, name: str, records: list[AtlasRecord]) -> AtlasStatus:
-        try:
-            self._servers.write_records(records)
-            view, record = self._find_view(name), records[-1]
-            if view is None or (view.keys[-1], view.marks >= record.marks) < (record.key, True):
-                raise UnavailableError("the servers have lost it")
-        except UnavailableError as error:
-            raise UnavailableError(f"the {action} of atlas {name} is not confirmed; repeat it: {error}") from error
-        return view.status
+    def _confirm_version(self, version: Version, *, has_runs: bool) -> AtlasStatus:
+        """Confirm the decisions of `version` for a repeated command, whose first attempt may have reached few nodes."""
+        record = self._servers.read_record(version.record.key)
+        self._servers.confirm_record(record if has_runs else replace(record, runs=()))
+        return get_atlas_status(*version)
+
+    def _report_status(self, history: AtlasHistory) -> AtlasStatus:
+        return _create_atlas(*self._decider.settle_history(history)).status
 
     def submit_atlas(self, name: str, settings: AtlasSettings) -> AtlasStatus:
-        settings, view = _validate_settings(settings), self._find_view(name)
-        if view is not None and view.status.state != "removed":
-            if (record := self._servers.read_record(view.keys[-1])).header.settings != settings or record.actions:
-                raise InputError(
-                    f"atlas {name} exists already; change it with `fedmatch atlas update`, remove it, or choose "
-                    "another name"
-                )
-            return self._write_records("submission", name, [record])
-        visible = self._list_datasets()
-        plan.check_choices(settings.selection, visible, "the datasets that are visible to this researcher")
-        datasets = plan.select_datasets(settings, visible)
-        _check_named_sites(settings, None, datasets)
-        requests = plan.plan_requests(self._researcher, settings, datasets)
-        version = view.status.version + 1 if view else 1
-        record = plan.create_version(name, version, settings, datasets, requests, self._sign_statement)
-        return self._write_records("submission", name, [record])
+        settings = _validate_settings(settings)
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            current = (history := self._find_atlas(name)[0]).current
+            if current is not None and not current.is_removed:
+                if current.record.header.settings != settings or current.record.actions:
+                    raise InputError(
+                        f"atlas {name} exists already; change it with `fedmatch atlas update`, remove it, or choose "
+                        "another name"
+                    )
+                with _explain_failure("submission", name):
+                    return self._confirm_version(current, has_runs=True)
+            visible = self._list_datasets()
+            plan.check_choices(settings.selection, visible, "the datasets that are visible to this researcher")
+            datasets = plan.select_datasets(settings, visible)
+            _check_named_sites(settings, None, datasets)
+            requests = plan.plan_requests(self._researcher, settings, datasets)
+            version = current.record.header.version + 1 if current else 1
+            record = plan.create_version(name, version, settings, datasets, requests, self._sign_statement)
+            with _explain_failure("submission", name):
+                history, proposal = self._servers.confirm_record(record), create_start_proposal(record.key)
+                decision, history = self._decider.decide_slot(history, proposal)
+                if decision.value == proposal.value:
+                    return self._report_status(history)
+        raise _create_conflict_error(name)
 
     def update_atlas(
         self,
@@ -107,50 +159,77 @@ class AtlasClient:
         changes: Mapping[str, Any],
         added: Collection[str],
         dropped: Collection[str],
-        dropped_run_ids: Iterable[str],
+        dropped_run_ids: Collection[str],
         *,
         drop_failed_runs: bool,
         accept_inconclusive: bool,
     ) -> AtlasStatus:
         """`changes` replaces fields of the settings, but adds to `site_label_columns`."""
-        view, visible = self._read_view(name), self._list_datasets()
-        previous, status = self._servers.read_record(view.keys[-1]), view.status
-        header, pairs = previous.header, {run.run_id: run.pair for run in status.runs}
-        dropped_pairs = [pairs[_expand_run_id(name, prefix, pairs)] for prefix in dropped_run_ids]
-        dropped_pairs += [run.pair for run in status.runs if drop_failed_runs and run.state in ("failed", "refused")]
-        settings = _change_selection(header, visible, added, dropped, dropped_pairs)
-        site_columns = settings.site_label_columns | changes.get("site_label_columns", {})
-        parameters = replace(settings.parameters, accept_inconclusive=True) if accept_inconclusive else None
-        changes = {**changes, "site_label_columns": site_columns, "parameters": parameters or settings.parameters}
-        settings = _validate_settings(replace(settings, **changes))
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            (_, version, status, _), visible = self._read_atlas(name), self._list_datasets()
+            header, pairs = version.record.header, version.report.pairs
+            dropped_pairs = [pairs[_expand_run_id(name, prefix, pairs)] for prefix in dropped_run_ids]
+            dropped_pairs += [r.pair for r in status.runs if drop_failed_runs and r.state in ("failed", "refused")]
+            settings = _change_selection(header, visible, added, dropped, dropped_pairs)
+            settings = _change_settings(settings, changes, accept_inconclusive=accept_inconclusive)
+            if (record := self._plan_successor(version, status, settings, visible)) is None:
+                return status
+            with _explain_failure("update", name):
+                proposal = AtlasProposal(version.next_slot, 1, "supersede", version.record.key, record.key)
+                history = self._servers.confirm_record(record)
+                decision, history = self._decider.decide_slot(history, proposal)
+                if decision.value == proposal.value:
+                    return self._report_status(history)
+        raise _create_conflict_error(name)
+
+    def _plan_successor(
+        self, version: Version, status: AtlasStatus, settings: AtlasSettings, visible: plan.Datasets
+    ) -> AtlasRecord | None:
+        """Return None if `version` has succeeded and nothing would change."""
+        header = (previous := self._servers.read_record(version.record.key)).header
         datasets = plan.select_datasets(settings, visible, header.datasets)
         _check_named_sites(settings, header.settings, datasets)
         requests = plan.plan_requests(self._researcher, settings, datasets)
-        kept_ids = _list_usable_run_ids(status)
-        kept_runs = [run for run in previous.runs if run.run_id in kept_ids]
-        is_complete = status.state == "succeeded" and not status.reason
+        runs, is_complete = version.report.progress.runs, status.state == "succeeded"
+        kept_runs = [run for run in previous.runs if _is_run_usable(runs.get(run.run_id, RunProgress()), status)]
         reference_key = previous.key if is_complete and status.embedding == "complete" else header.reference_key
         record = plan.create_version(
-            name, header.version + 1, settings, datasets, requests, self._sign_statement, kept_runs, reference_key
+            header.name,
+            header.version + 1,
+            settings,
+            datasets,
+            requests,
+            self._sign_statement,
+            kept_runs,
+            reference_key,
         )
-        run_ids = {run.run_id for run in record.runs}
+        has_equal_runs = {run.run_id for run in record.runs} == version.report.pairs.keys()
         has_equal_labels = plan.list_transfers(record) == plan.list_transfers(previous)
-        if is_complete and has_equal_labels and (settings, run_ids) == (header.settings, pairs.keys()):
-            return status
-        commands = [RunCommand("cancel", r.run_id) for r in status.runs if not (r.is_terminal or r.run_id in run_ids)]
-        supersession = plan.create_command(previous, "supersede", commands, self._sign_statement)
-        return self._write_records("update", name, [supersession, record])
+        return None if is_complete and has_equal_runs and has_equal_labels and settings == header.settings else record
 
     def get_status(self, name: str) -> AtlasStatus:
-        return self._read_view(name).status
+        return _get_known_status(self._read_atlas(name))
 
     def list_atlases(self) -> list[AtlasStatus]:
-        replies = self._servers.read_views()
-        statuses = [view.status for view in replies.views if view.status.state != "removed"]
-        statuses.sort(key=lambda status: -status.submitted_at)
+        """An atlas whose state cannot be confirmed causes a warning, or an error if no other can be listed."""
+        replies, statuses, errors = self._servers.read_atlases(), [], []
+        for name, history in (replies.histories or {"": AtlasHistory("")}).items():
+            try:
+                if cause := replies.describe_gap(history):
+                    subject = f"atlas {name}" if name else "your atlases"
+                    raise UnavailableError(f"the state of {subject} is not confirmed: {cause}")
+                settled, delay = self._decider.settle_history(history)
+                if settled.current and not settled.current.is_removed:
+                    statuses.append(_get_known_status(_create_atlas(settled, delay)))
+            except UnavailableError as error:
+                errors.append(error)
+        if errors and not statuses:
+            raise errors[0]
+        for omitted in errors:
+            warnings.warn(f"the list omits an atlas: {omitted}", stacklevel=3)
         if cause := replies.describe_omission():
             warnings.warn(f"the list can lack an atlas that only an absent node holds: {cause}", stacklevel=3)
-        return statuses
+        return sorted(statuses, key=lambda status: -status.submitted_at)
 
     def wait_for_atlas(
         self, name: str, timeout_seconds: float | None, on_progress: Callable[[AtlasStatus], None] | None
@@ -183,7 +262,7 @@ class AtlasClient:
         from fedmatch.atlas.population_client import request_populations
         from fedmatch.releases.selection import ALL_FEATURES
 
-        status = (view := self._read_view(name)).status
+        status = _get_known_status(atlas := self._read_atlas(name))
         if status.state != "succeeded":
             raise (InputError if status.is_terminal else UnavailableError)(
                 f"atlas {name} is {status.state}, not succeeded; see `fedmatch atlas status {name}`"
@@ -200,7 +279,7 @@ class AtlasClient:
         if any(ALL_FEATURES in names and (has_metacells or len(names) > 1) for names in features.values()):
             raise InputError(f"{ALL_FEATURES!r} cannot be combined with other names of its side, or with meta-cells")
         plan.check_choices(skipped, status.datasets, "the datasets of the atlas")
-        record = self._servers.read_record(view.keys[-1])
+        record = self._servers.read_record(atlas.version.record.key)
         sides = {describe_dataset(run.request, side): side for run in record.runs for side in SIDES}
         if not (datasets := [dataset for dataset in status.datasets if not plan.is_covered(dataset, skipped)]):
             raise InputError(f"every dataset of atlas {name} is skipped")
@@ -242,27 +321,35 @@ class AtlasClient:
             }
 
     def cancel_atlas(self, name: str) -> AtlasStatus:
-        status = (view := self._read_view(name)).status
-        if status.state in ("succeeded", "failed"):
-            return status
-        commands = [RunCommand("cancel", run.run_id) for run in status.runs if not run.is_terminal]
-        record = self._servers.read_record(view.keys[-1])
-        return self._write_records(
-            "cancellation", name, [plan.create_command(record, "cancel", commands, self._sign_statement)]
-        )
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            history, version, status, _ = atlas = self._read_atlas(name)
+            if _get_known_status(atlas).state in ("succeeded", "failed"):
+                return status
+            with _explain_failure("cancellation", name):
+                if status.state == "cancelled":
+                    return self._confirm_version(version, has_runs=False)
+                proposal = AtlasProposal(version.next_slot, 1, "cancel", version.record.key)
+                if self._decider.decide_slot(history, proposal)[0].value == proposal.value:
+                    return replace(status, state="cancelled", reason=None)
+        raise _create_conflict_error(name)
 
     def remove_atlas(self, name: str) -> AtlasStatus:
         """A repetition is allowed, because the first attempt may have reached too few nodes."""
-        view = self._find_view(name) or self._read_view(name)
-        if not view.status.is_terminal:
-            raise InputError(f"atlas {name} has not ended; cancel it before you remove it")
-        for key in view.keys:  # The newest version comes last, so the atlas stays listed until all are removed.
-            record = self._servers.read_record(key)
-            commands = [RunCommand(action, run.run_id) for run in record.runs for action in ("cancel", "remove")]
-            status = self._write_records(
-                "removal", name, [plan.create_command(record, "remove", commands, self._sign_statement)]
-            )
-        return status
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            history, version, status, delay = atlas = self._read_atlas(name, may_be_removed=True)
+            if not (status.is_terminal or atlas.is_end_unknown):
+                if delay:
+                    raise UnavailableError(delay)
+                raise InputError(f"atlas {name} has not ended; cancel it before you remove it")
+            proposal = AtlasProposal(version.next_slot, 1, "remove", version.record.key)
+            with _explain_failure("removal", name):
+                if version.is_removed:
+                    self._decider.confirm_removal(version.record.key)
+                elif self._decider.decide_slot(history, proposal)[0].value != proposal.value:
+                    continue
+                self._decider.remove_versions(history, version)
+            return replace(status, state="removed")
+        raise _create_conflict_error(name)
 
 
 def _combine_map_errors(status: AtlasStatus, errors: Mapping[str, FedmatchError]) -> FedmatchError:
@@ -277,13 +364,19 @@ def _combine_map_errors(status: AtlasStatus, errors: Mapping[str, FedmatchError]
     return type(next(iter(errors.values())))("; ".join([*causes, remedy]))
 
 
-def _list_usable_run_ids(status: AtlasStatus) -> set[str]:
+def _is_run_usable(run: RunProgress, status: AtlasStatus) -> bool:
     """The unfinished runs of a cancelled version are about to end as cancelled."""
-    return {
-        run.run_id
-        for run in status.runs
-        if not run.notice and (run.state == "succeeded" or not (run.is_terminal or status.state == "cancelled"))
-    }
+    return not run.notice and (run.state == "succeeded" if run.state else status.state != "cancelled")
+
+
+def _change_settings(
+    settings: AtlasSettings, changes: Mapping[str, Any], *, accept_inconclusive: bool
+) -> AtlasSettings:
+    site_columns = settings.site_label_columns | changes.get("site_label_columns", {})
+    parameters = replace(settings.parameters, accept_inconclusive=True) if accept_inconclusive else settings.parameters
+    return _validate_settings(
+        replace(settings, **{**changes, "site_label_columns": site_columns, "parameters": parameters})
+    )
 
 
 def _expand_run_id(name: str, prefix: str, run_ids: Collection[str]) -> str:

@@ -157,8 +157,8 @@ def create_version(
         raise InputError("no site of the atlas would send labels; name a label column for at least one sender")
     names = tuple(sorted({describe_dataset(request, side) for request in requests for side in SIDES}))
     digests = {site: compute_run_digest(site_runs) for site, site_runs in sorted(group_site_runs(runs).items())}
-    header = AtlasHeader(requests[0].researcher, name, version, time.time(), settings, names, digests, reference_key)
-    return AtlasRecord(sign(header), tuple(runs))
+    fields = requests[0].researcher, name, version, time.time(), settings, names, digests, reference_key
+    return AtlasRecord(sign(AtlasHeader(*fields, needs_decision=True)), tuple(runs))
 
 
 def list_transfers(record: AtlasRecord) -> set[bytes]:

@@ -11,6 +11,8 @@ from typing import Annotated, Literal, NamedTuple, Self
 
 import msgspec
 
+from fedmatch.protocol.atlas_proposals import AtlasKey as AtlasKey
+from fedmatch.protocol.atlas_proposals import AtlasProposal, Transition
 from fedmatch.protocol.record_base import Record
 from fedmatch.protocol.records import (
     Digest,
@@ -30,10 +32,9 @@ from fedmatch.protocol.versions import compute_digest
 
 MAX_RUN_COUNT = 4096
 MAX_FEATURE_COUNT = 100
-AtlasKey = Annotated[str, msgspec.Meta(pattern=r"\A([a-z0-9][a-z0-9-]{0,62}\.){2}[0-9]{6}\.[0-9a-f]{16}\Z")]
-"""The researcher, the name, the version and the start of the header's digest. Later versions sort last."""
 AtlasAction = Literal["supersede", "cancel", "remove"]
-AtlasMark = AtlasAction | Literal["end"]
+AtlasOutcome = Literal["succeeded", "failed", "cancelled"]
+OUTCOMES: dict[Transition, AtlasOutcome] = {"succeed": "succeeded", "fail": "failed", "cancel": "cancelled"}
 _Text = Annotated[str, msgspec.Meta(max_length=256)]
 
 
@@ -85,6 +86,8 @@ class AtlasHeader(msgspec.Struct, frozen=True, tag="atlas"):
     """For each site, `compute_run_digest` of its runs."""
     reference_key: AtlasKey | None = None
     """The last version that succeeded with an embedding. Only a site of release 0.5.0 reads it."""
+    needs_decision: bool = False
+    """Whether the version starts only with a decision. Those of release 0.5.0 started when they were stored."""
 
 
 class AtlasAlignment(msgspec.Struct, frozen=True):
@@ -115,7 +118,7 @@ class PopulationRequest(msgspec.Struct, frozen=True, tag="populations", omit_def
 
 
 class AtlasCommand(msgspec.Struct, frozen=True, tag="atlas-command"):
-    """After any command, no site starts a run or requests labels for the version."""
+    """It follows from a decision. After any command, no site starts a run or requests labels for the version."""
 
     action: AtlasAction
     key: AtlasKey
@@ -144,7 +147,11 @@ class AtlasRecord(Record, frozen=True):
     signed_run_commands: tuple[Signed, ...] = ()
     """Each body is a `RunCommand`, which the run's sites add to its record."""
     has_ended: bool = False
-    """Set by a server that has stored the final `AtlasProgress`. Servers that lack it then report no earlier state."""
+    """Whether a server of release 0.5.0 has stored the final `AtlasProgress`."""
+    signed_proposals: tuple[Signed, ...] = ()
+    """Each body is an `AtlasProposal`."""
+    removed_at: float = 0.0
+    """The earliest Unix time at which a server accepted the removal, or 0. A later revocation does not undo it."""
 
     @property
     def header(self) -> AtlasHeader:
@@ -171,8 +178,16 @@ class AtlasRecord(Record, frozen=True):
         return frozenset(command.action for command in self.commands)
 
     @property
-    def marks(self) -> frozenset[AtlasMark]:
-        return frozenset[AtlasMark](["end"] if self.has_ended else []).union(self.actions)
+    def proposals(self) -> list[AtlasProposal]:
+        return [msgspec.msgpack.decode(signed.body, type=AtlasProposal) for signed in self.signed_proposals]
+
+    @property
+    def rank(self) -> tuple[int, bool, str]:
+        """Orders the versions that have started. Release 0.5.0 could store several with one number."""
+        return self.header.version, self.header.needs_decision, self.key
+
+    def drop_runs(self) -> Self:
+        return msgspec.structs.replace(self, runs=(), signed_run_commands=())
 
     def merge(self, other: Self) -> Self:
         runs = {run.run_id: run for run in (*other.runs, *self.runs)}
@@ -182,6 +197,8 @@ class AtlasRecord(Record, frozen=True):
             _unite_statements(self.signed_commands, other.signed_commands),
             _unite_statements(self.signed_run_commands, other.signed_run_commands),
             self.has_ended or other.has_ended,
+            _unite_statements(self.signed_proposals, other.signed_proposals),
+            min(filter(None, (self.removed_at, other.removed_at)), default=0.0),
         )
 
     def group_run_commands(self) -> dict[str, list[Signed]]:
@@ -214,10 +231,18 @@ class AtlasDecisions(NamedTuple):
     """Whether sites may send data for the version."""
     actions: frozenset[AtlasAction]
     signed_run_commands: tuple[Signed, ...]
+    is_started: bool
+    """A version that has not started has no effect, and is not listed."""
+    outcome: AtlasOutcome | None
 
 
 def get_decisions(record: AtlasRecord) -> AtlasDecisions:
-    return AtlasDecisions(not record.actions, record.actions, record.signed_run_commands)
+    transitions = {proposal.transition for proposal in record.proposals if proposal.is_decided}
+    is_started = not record.header.needs_decision or bool(transitions or record.actions)
+    outcome = next((outcome for transition, outcome in OUTCOMES.items() if transition in transitions), None)
+    # An unconfirmed cancellation by release 0.5.0 can arrive after another outcome.
+    actions = record.actions if outcome in (None, "cancelled") else record.actions - {"cancel"}
+    return AtlasDecisions(is_started and not actions, actions, record.signed_run_commands, is_started, outcome)
 
 
 class RunProgress(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -230,11 +255,8 @@ class RunProgress(msgspec.Struct, frozen=True, omit_defaults=True):
     notice: str | None = None
     has_labels: bool = False
     """Whether every label transfer of the atlas's run has been delivered."""
-
-    @property
-    def has_ended(self) -> bool:
-        """A run with a notice sends no further labels."""
-        return self.state is not None and (self.state != "succeeded" or self.has_labels or self.notice is not None)
+    obstacle: str | None = None
+    """Why a sender can never send the labels that the version has pinned."""
 
     def merge(self, other: "RunProgress") -> "RunProgress":
         decided = self if self.state else other
@@ -242,18 +264,21 @@ class RunProgress(msgspec.Struct, frozen=True, omit_defaults=True):
             max(self.round_count, other.round_count),
             decided.state,
             decided.reason,
-            max(self.notice or "", other.notice or "", key=len) or None,
+            _merge_texts(self.notice, other.notice),
             self.has_labels or other.has_labels,
+            _merge_texts(self.obstacle, other.obstacle),
         )
 
 
 class AtlasProgress(Record, frozen=True):
-    """A server stores it once the version has ended, so that the status no longer depends on the sites."""
+    """Most servers store it before a status shows it, so that the status does not depend on the sites."""
 
     atlas_key: AtlasKey
     runs: dict[RunId, RunProgress] = msgspec.field(default_factory=dict)
     alignment_digests: dict[Name, Digest] = msgspec.field(default_factory=dict)
     """For each site that has stored its alignment."""
+    obstacle: str | None = None
+    """Why no site sends anything more for the version, although no decision has stopped it."""
 
     @property
     def key(self) -> str:
@@ -264,20 +289,31 @@ class AtlasProgress(Record, frozen=True):
         return get_researcher_key(split_key(self.atlas_key)[0])
 
     def merge(self, other: Self, *others: Self) -> Self:
-        runs, digests = dict(self.runs), self.alignment_digests
+        runs, digests, obstacle = dict(self.runs), self.alignment_digests, self.obstacle
         for item in (other, *others):
             runs |= {run_id: runs.get(run_id, run).merge(run) for run_id, run in item.runs.items()}
-            digests = item.alignment_digests | digests
-        return type(self)(self.atlas_key, runs, digests)
+            digests, obstacle = item.alignment_digests | digests, _merge_texts(obstacle, item.obstacle)
+        return type(self)(self.atlas_key, runs, digests, obstacle)
 
 
-def get_run_progress(run: AtlasRun, record: RunRecord) -> RunProgress:
-    """An outcome is final once it is copied, and the RNA site does not learn of its last stage at once."""
+def _merge_texts(first: str | None, second: str | None) -> str | None:
+    """Return the longer text, whatever the order of the arguments."""
+    return max(first or "", second or "", key=lambda text: (len(text), text)) or None
+
+
+def get_run_progress(run: AtlasRun, record: RunRecord | None, receiver: str | None = None) -> RunProgress:
+    """With `receiver`, only the transfer to that site counts.
+
+    An outcome is final once it is copied, and the RNA site does not learn of its last stage at once.
+    """
+    if record is None:
+        return RunProgress()
     if record.outcome is None or record.outcome_stage < OutcomeStage.COPIED:
         return RunProgress(len(record.commits), notice=record.status_notice)
     state, delivered = record.outcome.state, {delivery.digest for delivery in record.deliveries}
+    transfers = run.signed_releases if receiver is None else filter(None, [run.find_incoming_release(receiver)])
     has_labels = state == "succeeded" and delivered.issuperset(
-        decode_release_request(signed).bind_version(record).digest for signed in run.signed_releases
+        decode_release_request(signed).bind_version(record).digest for signed in transfers
     )
     return RunProgress(len(record.commits), state, record.outcome.reason, record.status_notice, has_labels)
 

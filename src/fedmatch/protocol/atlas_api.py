@@ -1,14 +1,16 @@
 """The researcher's requests about atlases, and their replies. A researcher reaches only their own atlases."""
 
-from typing import Annotated, Literal
+from typing import Literal
 
 import msgspec
 
-from fedmatch.protocol.atlas import AtlasKey, AtlasMark, AtlasRecord
+from fedmatch.protocol.atlas import AtlasKey, AtlasProgress, AtlasRecord
 from fedmatch.protocol.messages import ComputePopulations, Level, Message, Populations, Rejected, ReleasePending
-from fedmatch.protocol.records import Name, TerminalState
+from fedmatch.protocol.records import Name, RunId, TerminalState
 
-ATLAS_PATH = "/v1/atlas"
+ATLAS_PATH = "/v2/atlas"
+"""A server of release 0.5.0 lacks this path. It would drop the proposals, and start a version without a decision."""
+OUTDATED_ATLAS_PATH = "/v1/atlas"
 MAX_ATLAS_REQUEST_BYTES = 64 << 20
 
 AtlasState = Literal["running", "paused", "succeeded", "failed", "cancelled", "removed"]
@@ -17,7 +19,8 @@ AtlasState = Literal["running", "paused", "succeeded", "failed", "cancelled", "r
 class StoreAtlas(Message, frozen=True):
     """The reply is an `AtlasStored`."""
 
-    records: Annotated[tuple[AtlasRecord, ...], msgspec.Meta(min_length=1)]
+    records: tuple[AtlasRecord, ...] = ()
+    progress: AtlasProgress | None = None
 
 
 class GetAtlases(Message, frozen=True):
@@ -25,6 +28,10 @@ class GetAtlases(Message, frozen=True):
 
     name: Name | None = None
     """None for all atlases."""
+    written_key: AtlasKey | None = None
+    """For the read that confirms a write. The reply then has `AtlasList.epochs`, and the records from the
+    preceding version on.
+    """
 
 
 class GetAtlasRecord(Message, frozen=True):
@@ -44,8 +51,8 @@ class AtlasRunStatus(msgspec.Struct, frozen=True):
     run_id: str
     pair: str
     """PROTEIN_SITE/DATASET x RNA_SITE/DATASET."""
-    state: Literal["queued", "running", "transferring", "paused"] | TerminalState
-    """`succeeded` includes the label transfers."""
+    state: Literal["queued", "running", "transferring", "paused", "unknown"] | TerminalState
+    """`succeeded` includes the label transfers. It is `unknown` if the servers may have lost what absent sites know."""
     rounds: int
     reason: str | None = None
     warning: str | None = None
@@ -87,20 +94,32 @@ class AtlasStatus(msgspec.Struct, frozen=True):
         return sum(run.state == "succeeded" for run in self.runs)
 
 
+class VersionReport(msgspec.Struct, frozen=True):
+    """What the status of a version needs besides its decisions."""
+
+    pairs: dict[RunId, str]
+    lost_sites: frozenset[str]
+    """The sites of which `pairs` lacks runs."""
+    progress: AtlasProgress
+    """The server has stored it."""
+    absences: dict[str, str] = {}
+    """By site, why it has not reported."""
+    delays: dict[RunId, str] = {}
+    alignment_delay: str | None = None
+    unpulled_sites: frozenset[str] = frozenset()
+    """The sites that have not connected since the server's start. It may have lost what they had reported."""
+
+
 class AtlasView(msgspec.Struct, frozen=True):
     """What one server knows of an atlas."""
 
+    name: str
     keys: tuple[AtlasKey, ...]
-    """The versions that have not been removed, and the newest one, in ascending order."""
-    status: AtlasStatus
-    marks: frozenset[AtlasMark]
-    """The marks of the newest version, like the next field."""
-    copy_sites: frozenset[str]
-    """The sites that have stored their part of the server's record."""
-
-    @property
-    def sites(self) -> frozenset[str]:
-        return frozenset(dataset.partition("/")[0] for dataset in self.status.datasets)
+    """The versions that have started and have not been removed, in ascending order."""
+    records: tuple[AtlasRecord, ...]
+    """The newest version that has started and the later ones that are proposed, without their runs."""
+    report: VersionReport | None
+    """For the newest version that has started."""
 
 
 class AtlasList(msgspec.Struct, frozen=True):
@@ -108,11 +127,16 @@ class AtlasList(msgspec.Struct, frozen=True):
     link_levels: dict[str, Level]
     """For each known site, the server's level if that were the only one."""
     retired_sites: frozenset[str]
+    epochs: dict[str, str] = {}
+    """The epochs of the server, and of the sites of `GetAtlases.written_key` that have replied after the request."""
 
 
 class AtlasStored(msgspec.Struct, frozen=True):
-    copy_sites: dict[AtlasKey, frozenset[str]]
-    """For each record of the request, the sites that hold a copy, as in `AtlasView`."""
+    epochs: dict[AtlasKey, dict[str, str]]
+    """For each record of the request, the server and the sites that have stored it, and the epoch of each.
+
+    A node changes its epoch whenever it may have lost a record.
+    """
     retired_sites: frozenset[str]
 
 

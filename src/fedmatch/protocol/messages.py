@@ -236,6 +236,8 @@ class ListAtlases(Message, frozen=True):
     """Identifies the server's membership. Exchanges under another one do not count."""
     is_exchanged: bool = False
     """Whether the site has stored every part that the server held when it last sent this message."""
+    has_decisions: bool = False
+    """Whether the server keeps proposals. One of release 0.5.0 drops them, so it gets no version that needs one."""
 
 
 class AtlasDigests(Message, frozen=True):
@@ -243,6 +245,8 @@ class AtlasDigests(Message, frozen=True):
     """The `AtlasRecord.digest` of each version that the site holds."""
     pulled_servers: frozenset[str]
     """The servers whose parts the site's process has stored under the request's `placement`."""
+    epoch: str | None = None
+    """Changes whenever the site may have lost a part. A site of release 0.5.0 has none, and confirms no write."""
 
 
 class MergeAtlas(Message, frozen=True):
@@ -303,6 +307,8 @@ class AlignmentReply(Message, frozen=True):
     """None while the alignment merely waits for runs."""
     is_server_unsuitable: bool = False
     """Whether another server might succeed."""
+    is_impossible: bool = False
+    """Whether no later request can succeed."""
 
 
 class ComputeAtlasSummary(Message, frozen=True):

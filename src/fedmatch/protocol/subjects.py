@@ -34,9 +34,9 @@ def _list_named_subjects(reply: object) -> set[str]:
         case api.CancellationStored():
             return {reply.status.run_id}
         case atlas_api.AtlasList():
-            return {view.status.name for view in reply.views}
+            return {view.name for view in reply.views}
         case atlas_api.AtlasStored():
-            return set(reply.copy_sites)
+            return set(reply.epochs)
         case list():
             return {item.key for item in reply if isinstance(item, AtlasRecord)}
     return set()

@@ -1,13 +1,13 @@
 """Verifies that everything in a received atlas record is its researcher's."""
 
-from contextlib import suppress
+import math
 
 import msgspec
 
 from fedmatch.pki.identity import Identity
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol.atlas import AtlasRecord, get_decisions
-from fedmatch.protocol.records import RunCommand
+from fedmatch.protocol.records import RunCommand, Signed
 from fedmatch.replication.verifier import RecordVerifier
 
 
@@ -18,10 +18,10 @@ def verify_atlas(verifier: RecordVerifier, record: AtlasRecord, site: str | None
     """
     header, parts = record.header, record.split_parts()
     researcher = Identity(header.researcher, "researcher")
-    statements = (record.signed_header, *record.signed_commands, *record.signed_run_commands)
+    statements = (record.signed_header, *record.signed_commands, *record.signed_run_commands, *record.signed_proposals)
     if any(verifier.verify_signed(signed) != researcher for signed in statements):
         raise SignatureError(f"only {researcher} can submit or change atlas {header.name}")
-    if any(command.key != record.key for command in record.commands):
+    if any(key != record.key for key in (*(c.key for c in record.commands), *(p.key for p in record.proposals))):
         raise SignatureError(f"the record of atlas {header.name} has a command of another version")
     if any(run.request.researcher != header.researcher for run in record.runs):
         raise SignatureError(f"atlas {header.name} has a run of another researcher")
@@ -31,11 +31,13 @@ def verify_atlas(verifier: RecordVerifier, record: AtlasRecord, site: str | None
         raise SignatureError(f"the record is not the part of site {site} in atlas {header.name}")
 
 
-def list_run_commands(verifier: RecordVerifier, record: AtlasRecord) -> set[RunCommand]:
-    """Return the commands in force for the runs of the verified `record`, except those of a revoked certificate."""
-    commands = set()
-    for signed in get_decisions(record).signed_run_commands:
-        with suppress(SignatureError):
-            verifier.check_not_revoked(signed)
-            commands.add(msgspec.msgpack.decode(signed.body, type=RunCommand))
-    return commands
+def list_run_commands(verifier: RecordVerifier, record: AtlasRecord) -> dict[RunCommand, Signed]:
+    """Return the commands in force for the runs of the verified `record`.
+
+    Those of a revoked certificate count only if a server accepted the removal of the version before the revocation.
+    """
+    return {
+        msgspec.msgpack.decode(signed.body, type=RunCommand): signed
+        for signed in get_decisions(record).signed_run_commands
+        if not verifier.is_signer_revoked(signed, record.removed_at or math.inf)
+    }

@@ -54,15 +54,18 @@ class RecordVerifier:
     def get_expiry_time(self, signed: Signed) -> float:
         return self._get_signer(signed).expiry_timestamp
 
+    def is_signer_revoked(self, signed: Signed, timestamp: float = math.inf) -> bool:
+        return self.is_revoked(self._get_signer(signed).serial_number, timestamp)
+
     def check_not_revoked(self, signed: Signed) -> None:
-        if self.is_revoked((signer := self._get_signer(signed)).serial_number):
-            raise SignatureError(f"the certificate of {signer.identity} is revoked")
+        if self.is_signer_revoked(signed):
+            raise SignatureError(f"the certificate of {self._get_signer(signed).identity} is revoked")
 
     def has_revoked_tombstone(self, record: RunRecord) -> bool:
         """Return whether the tombstone's certificate is revoked, unless the removal is known to have preceded that."""
         if record.tombstone is None:
             return False
-        return self.is_revoked(self._get_signer(record.tombstone).serial_number, record.removed_at or math.inf)
+        return self.is_signer_revoked(record.tombstone, record.removed_at or math.inf)
 
     def is_revoked(self, serial_number: int, timestamp: float = math.inf) -> bool:
         self._credentials.refresh_files()

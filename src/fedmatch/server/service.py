@@ -13,7 +13,7 @@ from aiohttp.typedefs import Handler
 from fedmatch.pki.credentials import load_credentials
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
-from fedmatch.protocol.atlas_api import ATLAS_PATH
+from fedmatch.protocol.atlas_api import ATLAS_PATH, OUTDATED_ATLAS_PATH
 from fedmatch.replication.ledger import Ledger
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.server.api import ResearcherApi
@@ -109,6 +109,7 @@ async def serve_server(directory: Path) -> None:
     application.router.add_get(messages.SHARD_PATH, accept_shard)
     application.router.add_post(api.API_PATH, researcher_api.handle_request)
     application.router.add_post(ATLAS_PATH, atlas_api.handle_request)
+    application.router.add_post(OUTDATED_ATLAS_PATH, atlas_api.refuse_outdated_client)
     application.router.add_post(messages.WITHDRAWALS_PATH, store_withdrawals)
     application.router.add_post(messages.RECORD_PATH, send_record)
     application.router.add_post(messages.ATLAS_PARTS_PATH, send_atlas_parts)

@@ -7,9 +7,11 @@ from fedmatch.atlas.alignment.site import Embedding, RunAxes, extract_axes, summ
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.signatures import read_identity
-from fedmatch.protocol.atlas import AtlasAlignment, AtlasRecord, get_decisions
+from fedmatch.protocol.atlas import AtlasAlignment, AtlasRecord, get_run_progress
+from fedmatch.protocol.atlas_state import classify_alignment, describe_stop
 from fedmatch.site.storage.atlases import create_alignment_store, list_atlas_parts
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.results import load_stored_result
 
 
@@ -21,13 +23,15 @@ def _read_axes(layout: SiteLayout, atlas: AtlasRecord, dataset_name: str) -> tup
     return result.dataset, axes
 
 
-def read_alignment(layout: SiteLayout, atlas: AtlasRecord) -> AtlasAlignment:
+def read_alignment(layout: SiteLayout, atlas: AtlasRecord, *, has_withdrawal: bool = False) -> AtlasAlignment:
     if (alignment := create_alignment_store(layout).read_file(atlas.key)) is not None:
         return alignment
     layout.check_disks_are_readable()
     subject = f"version {atlas.header.version} of atlas {atlas.header.name} has no embedding at this site"
-    if get_decisions(atlas).actions:
-        raise InputError(f"{subject}, and has been cancelled or superseded")
+    runs = (get_run_progress(run, read_site_record(layout, run.run_id)) for run in atlas.runs)
+    stop = describe_stop(atlas) or ("a donor has been withdrawn from one of its datasets" if has_withdrawal else None)
+    if cause := classify_alignment(runs, False, stop).cause:
+        raise InputError(f"{subject}: {cause}; researcher {atlas.header.researcher} can run `fedmatch atlas update`")
     raise UnavailableError(f"{subject} yet; that needs the runs of all its sites, as `fedmatch atlas status` shows")
 
 

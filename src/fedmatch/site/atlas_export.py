@@ -16,7 +16,15 @@ from fedmatch.atlas.vote_file import VoteFile
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.pki.identity import NAME_PATTERN
 from fedmatch.pki.signatures import read_identity
-from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, describe_dataset, describe_pair, get_decisions
+from fedmatch.protocol.atlas import (
+    AtlasRecord,
+    AtlasRun,
+    describe_dataset,
+    describe_pair,
+    get_decisions,
+    get_run_progress,
+)
+from fedmatch.protocol.atlas_state import classify_run, describe_stop
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.protocol.spec import PARTNER_SIDES
 from fedmatch.protocol.text import escape_text
@@ -58,24 +66,16 @@ def _select_dataset(atlas: AtlasRecord, site: str, dataset: str | None) -> str:
 
 def _check_run_is_complete(layout: SiteLayout, atlas: AtlasRecord, site: str, run: AtlasRun) -> None:
     header, record = atlas.header, read_site_record(layout, run.run_id)
-    signed_release = run.find_incoming_release(site)
     subject = f"version {header.version} of atlas {header.name} is incomplete at this site: run {run.run_id}"
     subject += f" ({describe_pair(run.request)})"
     remedy = f"researcher {header.researcher} can repeat or drop it with `fedmatch atlas update`"
     if record is not None and (record.tombstone or layout.is_run_removed(run.run_id)):
         raise InputError(f"{subject} has been removed; {remedy}")
-    if record is not None and record.has_result:
-        if signed_release is None:
-            return
-        digest = decode_release_request(signed_release).bind_version(record).digest
-        if any(delivery.digest == digest for delivery in record.deliveries):
-            return
-    if record is not None and record.outcome and record.outcome.state != "succeeded":
-        raise InputError(f"{subject} is {record.outcome.state} ({record.outcome.reason}); {remedy}")
-    if record is not None and record.notice_text:
-        raise InputError(f"{subject} has no labels, and {record.notice_text}; {remedy}")
-    if get_decisions(atlas).actions:
-        raise InputError(f"{subject} has no labels, and the version has been cancelled or superseded")
+    step = classify_run(get_run_progress(run, record, site), describe_stop(atlas))
+    if step.state == "done":
+        return
+    if step.state == "impossible":
+        raise InputError(f"{subject} {step.cause}; {remedy}")
     raise UnavailableError(
         f"{subject} has not {'delivered its labels' if record and record.has_result else 'ended'} yet"
     )
@@ -110,7 +110,11 @@ class AtlasFields:
             raise InputError(f"atlas {header.name} has no embedding, and no partner of dataset {dataset} sends labels")
         for run in runs:
             _check_run_is_complete(layout, atlas, site, run)
-        alignment = read_alignment(layout, atlas) if header.settings.has_embedding else None
+        alignment = (
+            read_alignment(layout, atlas, has_withdrawal=self._has_withdrawal)
+            if header.settings.has_embedding
+            else None
+        )
         gate.check_atlas_runs([run.run_id for run in runs])
         self.imputers: list[Imputer] = []
         self._votes = votes

@@ -22,6 +22,7 @@ from fedmatch.errors import UnavailableError
 from fedmatch.numerics.embedding import DIMENSION_COUNT
 from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol import messages
+from fedmatch.protocol.atlas import get_decisions
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import Signed
 from fedmatch.protocol.releases import ReleaseContent
@@ -33,9 +34,10 @@ from fedmatch.site.daemon import service as site
 from fedmatch.site.daemon.atlas_releases import AtlasSender
 from fedmatch.site.governance.atlas_releases import AtlasDataset, PlainSummary
 from fedmatch.site.governance.message_rules import PlainRelease
-from fedmatch.site.storage.atlases import create_alignment_store, list_atlas_parts
+from fedmatch.site.storage.atlases import create_alignment_store, list_atlas_parts, read_atlas_parts
 from fedmatch.site.storage.layout import load_layout
 from tests.atlas.load import AtlasLoad, find_atlas_violations
+from tests.atlas.rivals import RivalLoad, find_rival_violations
 from tests.simulator.cluster.consortium import SITES, simulate_consortium
 from tests.simulator.cluster.network import Network
 from tests.simulator.cluster.scenario import STEP_SECONDS, Scenario
@@ -43,6 +45,8 @@ from tests.simulator.cluster.schedule import Schedule, draw_server_count
 from tests.simulator.method import create_spec, require
 
 _LOAD_SECONDS, _DRAIN_SECONDS = 50.0, 250.0
+_RIVALRY_SECONDS = 25.0
+"""How long the competing clients use one name."""
 _LABELS = msgspec.msgpack.encode(ReleaseContent(b"labels"))
 
 
@@ -178,13 +182,13 @@ class AtlasSchedule(Schedule):
         self._consortium.log_event(f"{event} {fields}")
         self.events.append({"event": event, **fields})
 
-    def create_load(self, client_name):
+    def create_load(self, client_name, load_type=AtlasLoad):
         deadline = time.monotonic() + _DRAIN_SECONDS
         create_client, export_site = (
             partial(self._consortium.create_client, client_name),
             partial(_export_site, self._consortium),
         )
-        return AtlasLoad(create_client, export_site, self._write_event, SITES, lambda: time.monotonic() > deadline)
+        return load_type(create_client, export_site, self._write_event, SITES, lambda: time.monotonic() > deadline)
 
     def _send_requests(self, name):
         """An atlas may need the operator's last steps, which follow these requests."""
@@ -199,6 +203,52 @@ class AtlasSchedule(Schedule):
         await asyncio.gather(*loads)
         await consortium.start_researcher("client-3", self.create_load("client-3").record_list)
         return totals + Counter(event.get("method", event["event"]) for event in self.events)
+
+
+class RivalSchedule(AtlasSchedule):
+    """Both researchers send random commands to the same atlas."""
+
+    def _list_started_versions(self):
+        """Yield the name, the number and the key of each version that a site has started."""
+        for site_name in SITES:
+            for part in read_atlas_parts(load_layout(get_node_directory(self._consortium.directory, site_name))):
+                if get_decisions(part).is_started:
+                    yield part.header.name, part.header.version, part.key
+
+    async def execute_steps(self):
+        consortium, loads = self._consortium, []
+        await asyncio.sleep(3)
+        for name in ("client-1", "client-2"):
+            send_commands = partial(
+                self.create_load(name, RivalLoad).send_commands,
+                name,
+                lambda: f"atlas-{time.monotonic() // _RIVALRY_SECONDS:.0f}",
+                Random(f"{self._seed}/{name}"),
+                lambda: time.monotonic() > _LOAD_SECONDS + _RIVALRY_SECONDS / 2,
+            )
+            loads.append(consortium.start_researcher(name, send_commands))
+        totals = await Schedule.execute_steps(self)
+        await asyncio.gather(*loads)
+        for name in sorted({event["atlas"] for event in self.events}):
+            await consortium.start_researcher("client-3", self.create_load("client-3", RivalLoad).complete_atlas, name)
+        versions = Counter(version[:2] for version in set(self._list_started_versions()))
+        require(max(versions.values(), default=1) == 1, "forked version: the sites have started %s", versions)
+        for event in (event for event in self.events if event["event"] == "rival-end"):
+            require(len({export[1] for export in event["exports"].values()}) <= 1, "the axes differ: %s", event)
+        return totals + Counter(f"rival {event['method']}" for event in self.events if "state" in event)
+
+
+def simulate_rival_seed(seed, trace=None):
+    """Like `simulate_atlas_seed`, for competing clients."""
+
+    async def execute_schedule(consortium):
+        with patch_atlas_environment():
+            totals = await (schedule := RivalSchedule(consortium, seed)).execute_steps()
+        violations = list(find_rival_violations(schedule.events))
+        require(not violations, "%s", "; ".join(violations))
+        return totals
+
+    return simulate_consortium(execute_schedule, seed, draw_server_count(seed), trace)
 
 
 @cache

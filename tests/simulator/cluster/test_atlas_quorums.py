@@ -1,5 +1,6 @@
 """No two lost disks hide what a reply about an atlas has shown, and absent sites block as little as that allows."""
 
+import itertools
 from contextlib import suppress
 
 import pytest
@@ -17,7 +18,26 @@ async def read_state(scenario):
 
 async def complete_atlas(scenario):
     scenario.consortium.start_node("shard-1")
-    assert (await scenario.call_client("wait_for_atlas", "immune", timeout_seconds=30)).state == "succeeded"
+    status = await scenario.call_client("wait_for_atlas", "immune", timeout_seconds=30)
+    assert status.state == "succeeded"
+    return status
+
+
+async def cancel_at_one_server(scenario, write_index=0):
+    """Only server-1 receives the write with `write_index` among those of a cancellation."""
+    consortium, indices = scenario.consortium, itertools.count()
+    client, routes = consortium.create_client("client"), [("client", server) for server in SERVERS[1:]]
+    confirm_record = client._atlases._servers.confirm_record
+
+    def separate_and_confirm(record):
+        if next(indices) == write_index:
+            consortium.block_routes(routes)
+        return confirm_record(record)
+
+    client._atlases._servers.confirm_record = separate_and_confirm
+    with pytest.raises(UnavailableError, match="not confirmed"):
+        await consortium.start_researcher("client", client.cancel_atlas, "immune")
+    consortium.block_routes(routes, -1)
 
 
 @pytest.mark.parametrize("restored_servers", [SERVERS[:1], SERVERS[:2]])
@@ -55,18 +75,17 @@ def test_server_that_has_pulled_only_a_restored_site_does_not_hide_a_cancellatio
     simulate_without_shards(execute_schedule, 3)
 
 
-def test_servers_that_have_lost_the_end_report_no_earlier_state_and_regain_it_unasked():
+def test_servers_that_have_lost_the_end_report_it_from_any_site_and_regain_the_progress_unasked():
     async def execute_schedule(scenario):
         await scenario.call_client("submit_atlas", "immune", "label")
         snapshots = await scenario.take_snapshots(*SERVERS)
-        await complete_atlas(scenario)
+        status = await complete_atlas(scenario)
         scenario.kill_nodes(SITES[1])
         await scenario.restart_nodes(*SERVERS, snapshots=snapshots)
-        with pytest.raises(UnavailableError, match="has ended, but its outcome has to be reported again by rna-1"):
-            await read_state(scenario)
+        assert await read_state(scenario) == "succeeded"
         await scenario.restart_nodes(SITES[1])
         scenario.kill_nodes(*SITES)
-        assert await read_state(scenario) == "succeeded"
+        assert await scenario.call_client("get_atlas_status", "immune") == status
 
     simulate_without_shards(execute_schedule, 3)
 
@@ -82,22 +101,12 @@ def test_ended_atlas_needs_no_site_and_any_two_servers_that_have_caught_up():
     simulate_without_shards(execute_schedule, 3)
 
 
-def test_status_shows_no_command_that_a_single_server_holds():
+@pytest.mark.parametrize("write_index", range(3))
+def test_status_shows_no_command_that_a_single_server_holds(write_index):
     async def execute_schedule(scenario):
         await scenario.call_client("submit_atlas", "immune", "label")
         with scenario.separate_nodes(["server-1"], SITES):
-            client = scenario.consortium.create_client("client")
-            read_record = client._atlases._servers.read_record
-
-            def read_and_separate(key):
-                record = read_record(key)
-                scenario.consortium.block_routes([("client", server) for server in SERVERS[1:]])
-                return record
-
-            client._atlases._servers.read_record = read_and_separate
-            with pytest.raises(UnavailableError, match="not confirmed"):
-                await scenario.consortium.start_researcher("client", client.cancel_atlas, "immune")
-            scenario.consortium.block_routes([("client", server) for server in SERVERS[1:]], -1)
+            await cancel_at_one_server(scenario, write_index)
             assert await read_state(scenario) == "cancelled"
             scenario.kill_nodes("server-1")
         assert await read_state(scenario) == "cancelled"

@@ -9,6 +9,7 @@ import pytest
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol import api
 from fedmatch.protocol.records import RunRecord
+from fedmatch.replication import puller
 from fedmatch.server import writes
 from fedmatch.site.daemon.atlas_runs import AtlasRunner
 from tests.simulator.cluster.atlases import simulate_atlas_seed, simulate_without_shards
@@ -66,7 +67,9 @@ def test_site_does_not_poll_a_queued_run_and_follows_its_end_at_once(monkeypatch
     simulate_without_shards(execute_schedule, 1)
 
 
-def test_label_transfers_reach_all_servers_without_a_pull():
+def test_label_transfers_reach_all_servers_without_a_pull(monkeypatch):
+    monkeypatch.setattr(puller, "_PULL_INTERVAL_SECONDS", 1e6)
+
     async def execute_schedule(scenario):
         consortium, counts = scenario.consortium, scenario.consortium.network.message_counts
         consortium.start_node("shard-1")
@@ -76,7 +79,7 @@ def test_label_transfers_reach_all_servers_without_a_pull():
         counts.clear()
         await scenario.call_client("update_atlas", "immune", label_column="other")
         status = await scenario.call_client("wait_for_atlas", "immune", timeout_seconds=30)
-        assert counts["Release"] == 4 > counts["Pull"]  # Only periodic ones.
+        assert (counts["Release"], counts["Pull"]) == (4, 0)
         for server in consortium.list_names("server"):
             client = consortium.create_client("client")._servers
             request = server, api.GetRecord(status.runs[0].run_id), RunRecord

@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from fedmatch.errors import InputError, PolicyError, UnavailableError
-from fedmatch.protocol.atlas import AtlasRecord, AtlasRun
+from fedmatch.protocol.atlas import AtlasHeader, AtlasRecord, AtlasRun, AtlasSettings
 from fedmatch.protocol.messages import Rejected
 from fedmatch.protocol.records import Delivery, OutcomeStage, Signed
 from fedmatch.site.daemon import retention as daemon
@@ -56,7 +56,8 @@ def write_policy(site, text):
 
 def store_atlas(site):
     (record,) = list_runs(site.layout)
-    atlas = AtlasRecord(Signed(b"", b"", b""), (AtlasRun(record.signed_request, ()),))
+    header = msgspec.msgpack.encode(AtlasHeader("ada", "immune", 1, 0.0, AtlasSettings("label"), (), {}))
+    atlas = AtlasRecord(Signed(header, b"", b""), (AtlasRun(record.signed_request, ()),))
     create_atlas_store(site.layout).write_file("ada.immune", atlas)
 
 

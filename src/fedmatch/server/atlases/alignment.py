@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.atlas import AtlasAlignment, AtlasRecord, describe_dataset
+from fedmatch.protocol.atlas_state import classify_alignment
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.server.atlases.exchange import PartExchanger
 from fedmatch.server.atlases.table import AtlasTable
@@ -62,7 +63,7 @@ class AlignmentCoordinator:
             if state.task is None or state.task.done():
                 state.task = asyncio.create_task(self._attempt_alignment(key, state))
             await asyncio.wait([state.task], timeout=max(deadline - time.monotonic(), _POLL_SECONDS))
-            if state.result is None and state.delay.is_server_unsuitable:
+            if state.result is None and (state.delay.is_server_unsuitable or state.delay.is_impossible):
                 return state.delay
         if state.result is None:
             return state.delay
@@ -77,6 +78,11 @@ class AlignmentCoordinator:
             record, parts = await self._table.read_atlas(key)
             if lost_parts := record.header.run_digests.keys() - parts.keys():
                 raise UnavailableError(f"server {self._scheduler.name} lacks the runs of site {min(lost_parts)}")
+            progress = await self._table.read_progress(key)
+            if (step := classify_alignment(progress.runs.values(), False, progress.obstacle)).state == "impossible":
+                state.summaries, state.result = {}, None
+                state.delay = messages.AlignmentReply(reason=step.cause, is_impossible=True)
+                return
             names = record.header.datasets
             if absences := {n: c for n in names if (c := self._exchanger.describe_absence(n.partition("/")[0]))}:
                 state.summaries = {name: summary for name, summary in state.summaries.items() if name not in absences}

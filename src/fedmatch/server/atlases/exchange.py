@@ -5,6 +5,7 @@ import logging
 import math
 import time
 from collections.abc import Collection
+from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
@@ -21,7 +22,6 @@ from fedmatch.server.sites import SiteLink
 
 _LOGGER = logging.getLogger(__name__)
 _RETRY_SECONDS, _MAX_RETRY_SECONDS = 2.0, 30.0
-_FIRST_PROTOCOL_VERSION = 5
 _Reply = TypeVar("_Reply")
 
 
@@ -47,6 +47,8 @@ class _Exchange(NamedTuple):
     """The servers with which the site had caught up."""
     retry_time: float
     """When it is repeated, if the site has not caught up with all the servers that it reaches."""
+    epoch: str | None
+    """The site's epoch at its start."""
 
 
 class PartExchanger:
@@ -58,13 +60,16 @@ class PartExchanger:
         self._errors: dict[str, str] = {}
         """The error for each site whose last exchange has failed, or has skipped an invalid part."""
 
-    def describe_absence(self, site: str) -> str | None:
-        """Return why `site` cannot be asked about an atlas, or None."""
+    def _describe_outage(self, site: str) -> str | None:
         if (status := self._sites.get_status(site)) is None:
             return f"site {site} is unreachable"
-        if status.version.protocol < _FIRST_PROTOCOL_VERSION:
-            return messages.describe_upgrade(f"site {site}")
         return f"a disk of site {site} does not respond" if status.is_disk_blocked else None
+
+    def describe_absence(self, site: str) -> str | None:
+        """Return why `site` cannot be asked about an atlas, or None. A site of the previous release is only pulled."""
+        status = self._sites.get_status(site)
+        is_outdated = status is not None and status.version.protocol < messages.NODE_VERSION.protocol
+        return messages.describe_upgrade(f"site {site}") if is_outdated else self._describe_outage(site)
 
     async def call_site(
         self, site: str, request: messages.ServerToSite, timeout_seconds: float
@@ -80,7 +85,7 @@ class PartExchanger:
 
     def _get_state(self, site: str) -> object:
         """Return what decides whether an exchange is due, or None if none is possible."""
-        if self.describe_absence(site):
+        if self._describe_outage(site):
             return None
         link, table = self._sites.links[site], self._table
         return link.start_time, link.status and link.status.atlas_digest, table.change_counts[site], table.generation
@@ -95,9 +100,6 @@ class PartExchanger:
 
     def _start_exchanges(self, end_time: float) -> list[asyncio.Task[None]]:
         """Return the due exchanges, except with sites whose last one has failed."""
-        for site, link in self._sites.links.items():
-            if link.status and link.status.version.protocol < _FIRST_PROTOCOL_VERSION:  # It has confirmed no write.
-                self._table.history.add_trusted_peer(site)
         sites = [site for site in self._sites.links if self._is_due(site, end_time)]
         for site in sites:
             if site not in self._tasks or self._tasks[site].done():
@@ -110,16 +112,36 @@ class PartExchanger:
 
     async def exchange_parts(self, timeout_seconds: float) -> None:
         await self._table.refresh_index()
-        if tasks := self._start_exchanges(math.inf):
-            await asyncio.wait(tasks, timeout=timeout_seconds)
+        deadline, tasks = time.monotonic() + timeout_seconds, self._start_exchanges(math.inf)
+        while tasks and (seconds := deadline - time.monotonic()) > 0:
+            await asyncio.wait(tasks, timeout=seconds)
+            tasks = self._start_exchanges(-math.inf)  # Another client may have written since the first ones ended.
 
     def get_link_levels(self, researcher: str) -> dict[str, messages.Level]:
         servers = self._members.placement.get_holders(get_researcher_key(researcher))
         return {site: self._table.history.get_link_level(site, servers) for site in self._sites.catch_up.known_sites}
 
-    def list_copy_sites(self, key: str) -> frozenset[str]:
+    def list_copy_epochs(self, key: str) -> dict[str, str]:
+        """Return the sites that have stored their part of the server's record, and the epoch in which each did."""
         digests = self._table.get_entry(key).part_digests
-        return frozenset(s for s, last in self._exchanges.items() if last.digests.get(key, "") == digests.get(s))
+        exchanges = ((site, last) for site, last in self._exchanges.items() if site in digests)
+        return {site: last.epoch for site, last in exchanges if last.epoch and last.digests.get(key) == digests[site]}
+
+    def _create_listing_request(self) -> messages.ListAtlases:
+        members = self._members
+        return messages.ListAtlases(f"{members.membership.version}/{members.placement.digest}", has_decisions=True)
+
+    async def read_epochs(self, sites: Collection[str], timeout_seconds: float) -> dict[str, str]:
+        """Return the present epoch of each of `sites` that replies."""
+
+        async def read_epoch(site: str) -> str | None:
+            with suppress(FedmatchError):
+                reply = await self.call_site(site, self._create_listing_request(), timeout_seconds)
+                return reply.epoch if isinstance(reply, messages.AtlasDigests) else None
+            return None
+
+        epochs = await asyncio.gather(*map(read_epoch, sites))
+        return {site: epoch for site, epoch in zip(sites, epochs, strict=True) if epoch}
 
     async def _exchange_until_equal(self, site: str) -> None:
         try:
@@ -138,10 +160,13 @@ class PartExchanger:
 
     async def _exchange_parts(self, site: str, link: SiteLink) -> _Exchange:
         state, history, members = self._get_state(site), self._table.history, self._members
-        request = messages.ListAtlases(f"{members.membership.version}/{members.placement.digest}")
-        listing = await _call_link(link, request, messages.AtlasDigests)
+        listing = await _call_link(link, request := self._create_listing_request(), messages.AtlasDigests)
         digests, has_invalid_part = listing.digests, False
-        own_digests = {key: entry.part_digests.get(site) for key, entry in self._table.entries.items()}
+        own_digests = {  # A site without an epoch would start a version that has not been decided.
+            key: entry.part_digests.get(site)
+            for key, entry in self._table.entries.items()
+            if listing.epoch or not entry.record.header.needs_decision
+        }
         for key in sorted(digests.keys() | own_digests.keys(), reverse=True):
             if digests.get(key) != own_digests.get(key) and members.is_holder(get_researcher_key(split_key(key)[0])):
                 try:
@@ -155,9 +180,10 @@ class PartExchanger:
         if not has_invalid_part:
             self._errors.pop(site, None)
         if pulled_servers >= members.placement.live_servers:  # Saves a comparison of all servers in every poll.
-            return _Exchange(state, digests, pulled_servers, math.inf)
+            return _Exchange(state, digests, pulled_servers, math.inf, listing.epoch)
         now = time.monotonic()  # The intervals double, so that the catch-up stays about linear in the links.
-        return _Exchange(state, digests, pulled_servers, now + min(now - link.start_time, _MAX_RETRY_SECONDS))
+        retry_time = now + min(now - link.start_time, _MAX_RETRY_SECONDS)
+        return _Exchange(state, digests, pulled_servers, retry_time, listing.epoch)
 
     async def _merge_part(self, site: str, link: SiteLink, key: str) -> dict[str, str]:
         """Return the digest of the part that `site` holds afterwards, by `key`."""

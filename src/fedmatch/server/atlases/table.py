@@ -1,12 +1,13 @@
 """A server's atlas records: the ledger, and an index in memory."""
 
 import asyncio
+import secrets
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from fedmatch.errors import UnavailableError
-from fedmatch.protocol.atlas import AtlasMark, AtlasProgress, AtlasRecord, list_run_datasets, split_key
+from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, get_decisions, list_run_datasets, split_key
 from fedmatch.replication.quorum import PullHistory
 from fedmatch.server.scheduler import Scheduler
 
@@ -17,7 +18,8 @@ _MAX_CACHED_COUNT = 4
 class AtlasEntry(NamedTuple):
     part_digests: dict[str, str]
     """The digest for each site whose part the server has."""
-    marks: frozenset[AtlasMark]
+    record: AtlasRecord
+    """It lacks the runs and their commands."""
     datasets: frozenset[tuple[str, str]]
     """The site and the digest of each dataset."""
 
@@ -43,7 +45,8 @@ class AtlasTable:
         """The state of the server for which `entries` were read."""
         self.history = PullHistory()
         """The exchanges of parts in this generation. It is replaced together with `entries`."""
-        self._progress_keys: set[str] = set()
+        self.epoch = ""
+        """Identifies the generation to clients, also across restarts."""
         self._cache: dict[str, LoadedAtlas] = {}
         self._lock = asyncio.Lock()
 
@@ -53,14 +56,12 @@ class AtlasTable:
         async with self._lock:
             if generation != self.generation:
                 records = await self._worker.call(self._ledger.list_records, AtlasRecord)
-                self._progress_keys = {
-                    progress.key for progress in await self._worker.call(self._ledger.list_records, AtlasProgress)
-                }
                 self._cache.clear()
                 entries = dict[str, AtlasEntry]()  # Requests read `self.entries` without the lock.
                 for record in records:
                     await self._index_record(record, entries)
                 self.entries, self.generation, self.history = entries, generation, PullHistory()
+                self.epoch = secrets.token_hex(8)
 
     def get_entry(self, key: str) -> AtlasEntry:
         """Raise `UnavailableError` if a replaced ledger has lost the version since the caller listed it."""
@@ -71,7 +72,7 @@ class AtlasTable:
     async def _index_record(self, record: AtlasRecord, entries: dict[str, AtlasEntry]) -> LoadedAtlas:
         atlas = LoadedAtlas(record, await asyncio.to_thread(record.split_parts))
         datasets = frozenset(dataset for run in record.runs for dataset in list_run_datasets(run))
-        entry = AtlasEntry({site: part.digest for site, part in atlas.parts.items()}, record.marks, datasets)
+        entry = AtlasEntry({site: part.digest for site, part in atlas.parts.items()}, record.drop_runs(), datasets)
         if entry != entries.get(record.key):
             self.change_counts.update(entry.part_digests.keys())
         entries[record.key], self._cache[record.key] = entry, atlas
@@ -103,13 +104,13 @@ class AtlasTable:
             groups.setdefault(split_key(key)[1], []).append(key)
         return groups
 
-    def list_unreported_keys(self) -> list[str]:
-        """Return the newest versions that have ended, but whose final progress this server lacks."""
-        return [key for key, entry in self.entries.items() if entry.marks == {"end"} and key not in self._progress_keys]
+    def list_started_records(self, keys: Iterable[str]) -> list[AtlasRecord]:
+        """Return the versions among `keys` that have started, without their runs. The newest is last."""
+        records = (self.get_entry(key).record for key in keys)
+        return sorted((record for record in records if get_decisions(record).is_started), key=lambda item: item.rank)
 
     async def read_progress(self, key: str) -> AtlasProgress:
         return next(iter(await self._worker.call(self._ledger.list_records, AtlasProgress, key)), AtlasProgress(key))
 
     async def store_progress(self, progress: AtlasProgress) -> None:
         await self._worker.call(self._ledger.merge_records, [progress])
-        self._progress_keys.add(progress.key)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Set
 from contextlib import suppress
@@ -41,10 +42,14 @@ class PartTable:
         self.digests: dict[str, str] = {}
         self.digest = ""
         """The value for `SiteStatus.atlas_digest`."""
+        self.epoch = secrets.token_hex(8)
+        """The value for `AtlasDigests.epoch`."""
         self.write_lock = asyncio.Lock()
+        self.keys_with_decisions: set[str] = set()
+        """The versions whose header has `needs_decision`."""
         self._sites: dict[str, frozenset[str]] = {}
         self._run_keys: dict[str, frozenset[str]] = {}
-        """By run id, the versions that list the run."""
+        """By run id, the versions that list the run and have started."""
         self._active_keys: set[str] = set()
         self._cancelled_run_ids: set[str] = set()
         self._confirmed_keys: set[str] = set()
@@ -63,13 +68,15 @@ class PartTable:
         if record is None:
             self.digests.pop(key, None)
             self._confirmed_keys.discard(key)
+            self.epoch = secrets.token_hex(8)
         else:
             self.digests[key], self._sites[key] = record.digest, frozenset(record.header.run_digests)
-            for run in record.runs:
+            self.keys_with_decisions.update([key] if record.header.needs_decision else ())
+            for run in record.runs if get_decisions(record).is_started else ():
                 self._run_keys[run.run_id] = self._run_keys.get(run.run_id, frozenset()) | {key}
             (self._active_keys.add if get_decisions(record).is_active else self._active_keys.discard)(key)
             self._cancelled_run_ids.update(command.run_id for command in list_run_commands(self._verifier, record))
-        self.digest = compute_digest(msgspec.msgpack.encode(self.digests, order="deterministic"))
+        self.digest = compute_digest(msgspec.msgpack.encode((self.digests, self.epoch), order="deterministic"))
 
     def _write_part(self, key: str, received: AtlasRecord | None) -> AtlasRecord | None:
         with self._disk_timer.track_operation():
@@ -120,7 +127,7 @@ class PartTable:
             raise RejectionError("unavailable", "its atlas has cancelled the run")
 
     def read_active_part(self, key: str) -> AtlasRecord:
-        if (part := self._store.read_file(key)) is None:
+        if (part := self._store.read_file(key)) is None or not get_decisions(part).is_started:
             raise RejectionError("unavailable", "it has not stored its part of the atlas yet")
         if not get_decisions(part).is_active:
             raise RejectionError("failed", "the version of the atlas has been superseded, cancelled or removed")

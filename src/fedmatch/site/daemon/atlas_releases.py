@@ -12,7 +12,8 @@ from fedmatch.pki.encryption import verify_recipient_key
 from fedmatch.pki.identity import Identity
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import messages
-from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, PopulationRequest
+from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, PopulationRequest, get_run_progress
+from fedmatch.protocol.atlas_state import classify_run
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.site.daemon.host import SiteHost
@@ -99,8 +100,11 @@ class AtlasSender:
         has_inconclusive_run = False
         for run in atlas.group_dataset_runs(self._host.site)[name]:
             record = self._host.ledger.read_record(run.run_id)
-            if record is None or not (record.has_result or record.tombstone):
+            progress = get_run_progress(run, record)
+            if record is None or progress.state is None:
                 return None
+            if progress.state != "succeeded":  # The egress refuses a run with a notice, and names its cause.
+                raise RejectionError("failed", f"run {run.run_id} {classify_run(progress).cause}")
             has_inconclusive_run |= record.is_inconclusive
         alignment = create_alignment_store(self._layout).read_file(key)
         release = PlainSummary(dataset, EMPTY_CONTENT, alignment.digest if alignment else None, has_inconclusive_run)

@@ -6,12 +6,11 @@ Every step follows from the stored part and the run records, so nothing else has
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import suppress
 from typing import TypeVar
 from weakref import WeakValueDictionary
 
-import msgspec
 from msgspec.structs import replace
 
 from fedmatch.arrays import decode_arrays
@@ -19,10 +18,12 @@ from fedmatch.atlas.alignment.schema import is_valid_alignment
 from fedmatch.errors import FedmatchError
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import messages
-from fedmatch.protocol.atlas import AtlasAlignment, AtlasRecord, AtlasRun
+from fedmatch.protocol.atlas import AtlasAlignment, AtlasRecord, AtlasRun, get_decisions, get_run_progress
+from fedmatch.protocol.atlas_state import classify_alignment, classify_run, describe_stop
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.protocol.records import RunCommand, RunRecord, Signed
+from fedmatch.protocol.records import RunRecord, Signed
 from fedmatch.protocol.releases import decode_release_request
+from fedmatch.replication.atlas_verifier import list_run_commands
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.links import ServerLink
 from fedmatch.site.storage.atlases import create_alignment_store
@@ -78,18 +79,19 @@ class AtlasRunner:
         return self._record_changes.setdefault(run_id, asyncio.Event())
 
     async def complete_part(self, atlas: AtlasRecord) -> None:
-        commands, delays = atlas.group_run_commands(), dict[str, str]()
-        self._delays[atlas.key] = delays
+        decisions, delays = get_decisions(atlas), dict[str, str]()
+        commands, self._delays[atlas.key] = atlas.group_run_commands(), delays
         async with asyncio.TaskGroup() as tasks:
-            if "remove" in atlas.actions or (atlas.header.settings.has_embedding and not atlas.actions):
+            if "remove" in decisions.actions or (atlas.header.settings.has_embedding and decisions.is_active):
                 tasks.create_task(self._follow_alignment(atlas, delays))
-            if not atlas.actions:
+            if decisions.is_active:
                 tasks.create_task(self._cache_labels(atlas))
             for run in atlas.runs:
-                if not atlas.actions:
+                if decisions.is_active:
                     tasks.create_task(self._complete_run(atlas, run, delays))
                 elif commands[run.run_id]:
-                    tasks.create_task(self._apply_commands(run.run_id, commands[run.run_id]))
+                    own = replace(atlas, signed_run_commands=tuple(commands[run.run_id]))
+                    tasks.create_task(self._apply_commands(own, run.run_id))
         self._delays.pop(atlas.key, None)
 
     async def _follow_alignment(self, atlas: AtlasRecord, delays: dict[str, str]) -> None:
@@ -108,6 +110,9 @@ class AtlasRunner:
                     async with self._disk_lock:
                         await asyncio.to_thread(self._store_alignment, atlas, reply.alignment)
                     continue
+                if reply.is_impossible:
+                    delays.pop(ALIGNMENT, None)
+                    return
                 reason = reply.reason
             except (FedmatchError, OSError, ValueError) as error:
                 _LOGGER.error("cannot store or delete the alignment of atlas %s: %s", atlas.key, error)
@@ -116,20 +121,20 @@ class AtlasRunner:
             await (_wait_for_next_poll(start_time) if start_time else asyncio.sleep(_MAX_POLL_SECONDS))
 
     def _is_alignment_missing(self, atlas: AtlasRecord) -> bool:
-        if atlas.actions:
+        if "remove" in atlas.actions:
             self._alignments.delete_file(atlas.key)
-        return not atlas.actions and self._alignments.read_file(atlas.key) is None
+        return not describe_stop(atlas) and self._alignments.read_file(atlas.key) is None
 
     async def _wait_for_results(self, atlas: AtlasRecord) -> bool:
-        """Return whether every run has a result, as soon as that is known."""
+        """Return True once every run has a result, or False as soon as the alignment is impossible."""
         for run in atlas.runs:
             while True:
                 change = self._watch_record(run.run_id)
-                record = await asyncio.to_thread(self._host.ledger.read_record, run.run_id)
-                if record is not None and record.has_result:
-                    break
-                if record is not None and record.is_settled:
+                progress = get_run_progress(run, await asyncio.to_thread(self._host.ledger.read_record, run.run_id))
+                if classify_alignment([progress], is_stored=False).state == "impossible":
                     return False
+                if progress.state:
+                    break
                 await wait_for_event(change, _RECORD_SECONDS)
         return True
 
@@ -186,10 +191,12 @@ class AtlasRunner:
             async with self._disk_lock:
                 record = await asyncio.to_thread(self._start_run, atlas, run)
                 signed_release = run.find_incoming_release(self._host.site)
-                if signed_release is None or record.tombstone or record.signed_notices:
+                # Delivered labels can be lost here, so only `_has_labels` tells whether they are needed.
+                progress = replace(get_run_progress(run, record), has_labels=False)
+                if signed_release is None or classify_run(progress).state == "impossible":
                     return None
                 if not record.has_result:
-                    return None if record.is_settled else _UNFINISHED
+                    return _UNFINISHED
                 if await asyncio.to_thread(self._has_labels, record, signed_release):
                     return None
         except RejectionError as error:
@@ -198,7 +205,8 @@ class AtlasRunner:
             _LOGGER.error("cannot advance a run of an atlas: %s", error, extra={"run_id": run.run_id})
             cause = error if isinstance(error, SignatureError) else "a disk operation failed"
             return messages.ReleaseRelayed("unavailable", f"site {self._host.site}: {cause}")
-        return await self._request_labels(run.run_id, signed_release)
+        reply = await self._request_labels(run.run_id, signed_release)
+        return None if reply.state == "failed" and describe_stop(atlas) else reply
 
     def _start_run(self, atlas: AtlasRecord, run: AtlasRun) -> RunRecord:
         """Return the run's record. A new one is announced to the run's servers, which then drive it."""
@@ -227,31 +235,29 @@ class AtlasRunner:
                     break
         return reply
 
-    async def _apply_commands(self, run_id: str, commands: Sequence[Signed]) -> None:
+    async def _apply_commands(self, atlas: AtlasRecord, run_id: str) -> None:
+        """`atlas` has only the commands for `run_id`."""
         start_time = time.monotonic()
         while True:
             try:
                 async with self._disk_lock:
-                    if await asyncio.to_thread(self._store_commands, run_id, commands):
+                    if await asyncio.to_thread(self._store_commands, atlas, run_id):
                         return
             except (FedmatchError, OSError) as error:
                 _LOGGER.error("cannot cancel or remove a run of an atlas: %s", error, extra={"run_id": run_id})
             await _wait_for_next_poll(start_time)
 
-    def _store_commands(self, run_id: str, commands: Sequence[Signed]) -> bool:
+    def _store_commands(self, atlas: AtlasRecord, run_id: str) -> bool:
         """Return whether none is left. As for a researcher's command, only a settled run can be removed."""
-        host, signed_actions = self._host, {}
+        host = self._host
         record = stored = host.ledger.read_record(run_id)
         if record is None:
             return True  # If the partner has started the run, it has the same commands.
-        for signed in commands:
-            with suppress(SignatureError):
-                host.verifier.check_not_revoked(signed)
-                signed_actions[msgspec.msgpack.decode(signed.body, type=RunCommand).action] = signed
+        signed_actions = {command.action: signed for command, signed in list_run_commands(host.verifier, atlas).items()}
         if record.outcome is None and record.cancellation is None:
             record = replace(record, cancellation=signed_actions.get("cancel"))
         if record.is_settled and record.tombstone is None and "remove" in signed_actions:
-            record = replace(record, tombstone=signed_actions["remove"], removed_at=time.time())
+            record = replace(record, tombstone=signed_actions["remove"], removed_at=atlas.removed_at or time.time())
         if record != stored:
             host.verifier.verify_record(record, host.site)
             host.store_records([record])

@@ -4,11 +4,16 @@ import asyncio
 import logging
 from collections import defaultdict
 from collections.abc import Callable
+from contextlib import suppress
+
+from msgspec.structs import replace
 
 from fedmatch.errors import FedmatchError, NotFoundError
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import messages
-from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, get_run_progress
+from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, AtlasRun, RunProgress, get_decisions, get_run_progress
+from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.records import RunRecord
 from fedmatch.site.daemon.atlas_releases import AtlasSender
 from fedmatch.site.daemon.atlas_runs import ALIGNMENT, AtlasRunner
 from fedmatch.site.daemon.host import SiteHost
@@ -34,12 +39,15 @@ class AtlasHandler:
         self._runner = AtlasRunner(layout, host, list_holder_links, sender.cache_labels)
         self.note_record_change = self._runner.note_record_change
         self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._task_inputs: dict[str, object] = {}
+        """The decisions with which each task has started. A mere proposal must not interrupt a transfer."""
         self._pulled_servers = defaultdict[str, set[str]](set)
         """The pulled servers by `ListAtlases.placement`."""
 
     def _follow_change(self, record: AtlasRecord | None) -> None:
         if record is None:
             self._pulled_servers.clear()
+            self._task_inputs.clear()
         else:
             self._restart_task(record)
         self._on_change()
@@ -52,6 +60,9 @@ class AtlasHandler:
                     self._restart_task(record)
 
     def _restart_task(self, record: AtlasRecord) -> None:
+        if (inputs := (get_decisions(record), record.removed_at)) == self._task_inputs.get(record.key):
+            return
+        self._task_inputs[record.key] = inputs
         if task := self._tasks.get(record.key):
             task.cancel()
         self._tasks[record.key] = asyncio.create_task(self._runner.complete_part(record))
@@ -64,7 +75,9 @@ class AtlasHandler:
                 case messages.ListAtlases():
                     pulled_servers = self._pulled_servers[message.placement]
                     pulled_servers.update([server] if message.is_exchanged else ())
-                    return messages.AtlasDigests(dict(self._parts.digests), frozenset(pulled_servers))
+                    hidden_keys = () if message.has_decisions else self._parts.keys_with_decisions
+                    digests = {key: digest for key, digest in self._parts.digests.items() if key not in hidden_keys}
+                    return messages.AtlasDigests(digests, frozenset(pulled_servers), self._parts.epoch)
                 case messages.MergeAtlas():
                     record = await self._parts.merge_part(message.key, message.record)
                     return messages.AtlasMerged(None if record == message.record else record)
@@ -83,9 +96,18 @@ class AtlasHandler:
             _LOGGER.error("cannot read or write an atlas: %s", error)
             return messages.Rejected("unavailable", "a disk operation failed")
 
+    def _read_run_progress(self, run: AtlasRun, record: RunRecord) -> RunProgress:
+        progress, site = get_run_progress(run, record), self._host.site
+        is_sent = progress.has_labels or get_run_progress(run, record, run.request.get_partner(site)).has_labels
+        if record.has_result and not is_sent and (digest := run.get_annotation_digest(site)):
+            with suppress(FedmatchError, RejectionError):  # An absent dataset may return.
+                cause = self._host.registry.describe_changed_annotations(run.request, digest)
+                return replace(progress, obstacle=cause and f"at site {site} {cause}")
+        return progress
+
     def _read_progress(self, record: AtlasRecord) -> AtlasProgress:
         runs = {run.run_id: run for run in record.runs}
         run_records = self._host.ledger.read_records(list(runs))
-        progress = {item.run_id: get_run_progress(runs[item.run_id], item) for item in run_records}
+        progress = {item.run_id: self._read_run_progress(runs[item.run_id], item) for item in run_records}
         alignment = self._alignments.read_file(record.key)
         return AtlasProgress(record.key, progress, {self._host.site: alignment.digest} if alignment else {})

@@ -181,15 +181,20 @@ class DatasetRegistry:
             if self._catalog_changes.poll_paths():
                 self._registrations = list_registrations(self._layout)
 
+    def describe_changed_annotations(self, request: RunRequest, annotation_digest: str) -> str | None:
+        """Return None unless the run's dataset has other annotations than those that an atlas has pinned."""
+        self._reload_changed_catalog()
+        if _compute_annotation_digest(registration := self.find_registration(request)) == annotation_digest:
+            return None
+        return (
+            f"the annotations of dataset {registration.info.name} have changed since this version of the atlas; "
+            "run `fedmatch atlas update`"
+        )
+
     def check_annotations(self, request: RunRequest, annotation_digest: str) -> None:
         """Raise `RejectionError` unless the run's dataset still has the annotations that an atlas has pinned."""
-        self._reload_changed_catalog()
-        if _compute_annotation_digest(registration := self.find_registration(request)) != annotation_digest:
-            raise RejectionError(
-                "failed",
-                f"the annotations of dataset {registration.info.name} have changed since this version of the atlas; "
-                "run `fedmatch atlas update`",
-            )
+        if cause := self.describe_changed_annotations(request, annotation_digest):
+            raise RejectionError("failed", cause)
 
     def check_not_superseded(self, request: RunRequest) -> None:
         """Raise `RejectionError` for a new run that was planned with an outdated catalog."""

@@ -6,7 +6,8 @@ import msgspec
 
 from fedmatch.errors import NotFoundError, PolicyError
 from fedmatch.pki.signatures import read_identity
-from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, RunProgress, get_run_progress
+from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, RunProgress, get_decisions, get_run_progress
+from fedmatch.protocol.atlas_state import classify_alignment, classify_run, derive_outcome, describe_stop
 from fedmatch.protocol.records import RunRequest
 from fedmatch.site.governance.policy import Policy, is_allowed, load_policy
 from fedmatch.site.storage.atlases import create_alignment_store, list_atlas_parts
@@ -53,13 +54,15 @@ def _list_missing_entries(
 
 
 def _get_state(atlas: AtlasRecord, progress: list[RunProgress], is_aligned: bool) -> str:
-    if "supersede" in atlas.actions:
+    actions, stop = get_decisions(atlas).actions, describe_stop(atlas)
+    if "supersede" in actions:
         return "superseded"
-    if all(run.has_labels for run in progress) and is_aligned:
+    steps = [classify_run(run, stop) for run in progress]
+    if (outcome := derive_outcome(steps, classify_alignment(progress, is_aligned, stop))) == "succeeded":
         return "complete"
-    if "cancel" in atlas.actions:
+    if "cancel" in actions:
         return "cancelled"
-    return "failed" if any(run.has_ended and not run.has_labels for run in progress) else "pending"
+    return "failed" if outcome or any(step.state == "impossible" for step in steps) else "pending"
 
 
 def _lacks_column(layout: SiteLayout, request: RunRequest, site: str, column: str) -> bool:
@@ -76,8 +79,8 @@ def _summarize_part(
     progress, missing = list[RunProgress](), dict[str, dict[str, list[str]]]()
     for run in atlas.runs:
         record = records.read_record(run.run_id)
-        progress.append(get_run_progress(run, record) if record else RunProgress())
-        if atlas.actions:
+        progress.append(get_run_progress(run, record))
+        if not get_decisions(atlas).is_active:
             continue
         for key, names in _list_missing_entries(
             policy, site, atlas, run, bool(record and record.is_inconclusive)

@@ -4,7 +4,7 @@ A volume snapshot, or a site that is stopped, can lack a withdrawal, a removal, 
 """
 
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cached_property
 from typing import NamedTuple, TypeVar
 
@@ -134,9 +134,12 @@ class ExportGate:
         name: str | None,
         select_part: Callable[[list[AtlasRecord]], AtlasRecord | None],
     ) -> tuple[CurrentAtlas | None, str | None]:
-        """Return what `select_part` chooses among the site's parts and the servers', which are in the order of keys."""
+        """Return what `select_part` chooses among the started parts of the site and the servers, the newest last."""
         stored = {part.key: part for part in read_atlas_parts(self._layout, f"{researcher}.{name or '*'}.*")}
         key = get_researcher_key(researcher)
+
+        def select_started_part(parts: Iterable[AtlasRecord]) -> AtlasRecord | None:
+            return select_part(sorted((p for p in parts if get_decisions(p).is_started), key=lambda part: part.rank))
 
         def merge_replies(replies: Sequence[messages.AtlasParts]) -> AtlasRecord | None:
             parts = dict(stored)
@@ -146,7 +149,7 @@ class ExportGate:
                     parts[part.key] = parts.get(part.key, part).merge(part)
                 except SignatureError as error:
                     _LOGGER.warning("a server has sent an invalid part of an atlas: %s", error)
-            return select_part([parts[key] for key in sorted(parts)])
+            return select_started_part(parts.values())
 
         def describe_gap(servers: ServerPool, replies: Mapping[str, messages.AtlasParts]) -> str | None:
             if (part := merge_replies(list(replies.values()))) is None:
@@ -155,7 +158,7 @@ class ExportGate:
             cause = describe_part_gap(replies, part.header.run_digests.keys(), groups)
             return cause and f"the state of atlas {part.header.name} is not confirmed: {cause}"
 
-        exported = select_part(list(stored.values())) if name else None
+        exported = select_started_part(stored.values()) if name else None
         digests = frozenset(part.digest for part in stored.values())
         request = messages.GetAtlasParts(researcher, name, digests, exported.key if exported else None)
         replies, gap = self._ask_holders(key, request, messages.AtlasParts, messages.ATLAS_PARTS_PATH, describe_gap)

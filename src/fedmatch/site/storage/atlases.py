@@ -22,5 +22,8 @@ def read_atlas_parts(layout: SiteLayout, pattern: str | None = None) -> list[Atl
 
 
 def list_atlas_parts(layout: SiteLayout, pattern: str | None = None) -> list[AtlasRecord]:
-    """Like `read_atlas_parts`, without the removed ones."""
-    return [part for part in read_atlas_parts(layout, pattern) if "remove" not in get_decisions(part).actions]
+    """Like `read_atlas_parts`, without the versions that have not started or have been removed."""
+    parts = read_atlas_parts(layout, pattern)
+    return [
+        part for part in parts if (decisions := get_decisions(part)).is_started and "remove" not in decisions.actions
+    ]
