@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedmatch.datasets.sources.base import Exclusion
 from fedmatch.errors import InputError, NotFoundError
 from fedmatch.site.commands.declarations import list_exclusions
+from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.storage.catalog import get_registration_path
 from fedmatch.site.storage.source_check import detach_source
 from tests.site.commands.steward import NAME, create_cells
@@ -205,8 +206,14 @@ def test_batch_with_the_names_and_donors_of_another_one_replaces_only_itself(ste
         steward.add_files(path := steward.write_source(second, "second.h5ad"), value_scale="counts")
     steward.add_files(path, value_scale="counts", unrelated_names=[NAME])
     second.X += 1
+    with pytest.raises(InputError, match="another source"):  # Only the names would remain, and both batches have them.
+        steward.prepare_files(steward.write_source(second, "moved.h5ad"))
     steward.prepare_files(steward.write_source(second, path.name))
     steward.assert_stored_cells(first, second)
+    second.obs["donor"] = second.obs["donor"].replace({"P0": "P1", "P1": "P0"})
+    steward.prepare_files(steward.write_source(second, "moved.h5ad"), reassigns_donors=True)
+    attribution = read_registry(steward.layout).attributions[NAME, steward.get_version(0).info.digest]
+    assert not any(donor.reassigned_ids for donor in attribution.donors.values()) and steward.read_labels(0)
 
 
 def test_source_with_one_cell_of_another_batch_does_not_replace_it(steward, first):

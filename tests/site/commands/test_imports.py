@@ -137,12 +137,14 @@ def test_refusal_names_the_options_that_differ(steward):
     steward.prepare_files(steward.write_source(create_cells()[50:]), metacell_count=25)
 
 
-def test_column_of_an_exclusion_leaves_the_catalog_with_a_withdrawn_sample(steward):
+@pytest.mark.parametrize("dropped_columns", [None, ["diagnosis"]])
+@pytest.mark.parametrize("values", ["unclear", "unclear,NA"])
+def test_column_of_an_exclusion_leaves_the_catalog_with_a_withdrawn_sample(steward, values, dropped_columns):
     rows = ["file,diagnosis\n"]
-    for donor, diagnosis in enumerate(["healthy"] * 3 + ["lymphoma", "unclear"]):
+    for donor, diagnosis in enumerate(["healthy"] * 3 + ["lymphoma", *values.split(",")]):
         rows.append(f"{steward.write_source(create_cells(donor, 1), f'{donor}.h5ad').name},{diagnosis}\n")
     (sheet_path := steward.directory / "samples.csv").write_text("".join(rows))
-    steward.prepare_files(sheet_path=sheet_path, exclusions=["diagnosis=unclear"])
+    steward.prepare_files(sheet_path=sheet_path, exclusions=[f"diagnosis={values}"], dropped_columns=dropped_columns)
     withdraw_site_donor(steward.layout.directory, NAME, "P3")
     assert not [path for path in steward.layout.directory.rglob("*.json") if "lymphoma" in path.read_text()]
     for path in [path for root in steward.layout.cell_roots for path in root.glob("*/*")]:

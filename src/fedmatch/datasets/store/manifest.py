@@ -7,9 +7,11 @@ from msgspec.structs import replace
 
 from fedmatch.datasets.donor_ids import normalize_id
 from fedmatch.datasets.sources.base import Exclusion, Interpretation, Sample, SourceOptions, ValueScale
+from fedmatch.delimited import MISSING_VALUES
 from fedmatch.protocol.spec import Side
 
 VALUES_SUFFIX, ANNOTATIONS_SUFFIX = ".values", ".annotations"
+_ERASED_VALUE = "(erased)"
 
 
 def format_name_prefix(batch_number: int) -> str:
@@ -144,11 +146,17 @@ class Manifest(msgspec.Struct, frozen=True):
 def erase_sample(sample: Sample, kept_columns: Collection[str | None], exclusions: Sequence[Exclusion]) -> Sample:
     """Blank the other annotations, except a value that excludes the sample's cells when the source is read again."""
     excluded = {(item.column, normalize_id(value)) for item in exclusions for value in item.values}
-    annotations = {
-        key: text * (key in kept_columns or (key, normalize_id(text)) in excluded)
-        for key, text in sample.annotations.items()
-    }
-    return replace(sample, annotations=annotations)
+    missing_forms = set(map(normalize_id, MISSING_VALUES))
+
+    def erase_value(column: str, text: str) -> str:
+        if column in kept_columns or (column, normalize_id(text)) in excluded:
+            return text
+        excludes_missing = any((column, form) in excluded for form in missing_forms)  # A blank would then be excluded.
+        return _ERASED_VALUE if excludes_missing and text not in ("", *MISSING_VALUES) else ""
+
+    return replace(
+        sample, annotations={column: erase_value(column, text) for column, text in sample.annotations.items()}
+    )
 
 
 def erase_sample_annotations(batch: Batch, donor_column: str | None) -> Batch:

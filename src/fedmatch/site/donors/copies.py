@@ -156,10 +156,13 @@ def _list_candidates(
 ) -> dict[tuple[str, ...], list[_Candidate]]:
     """Return the site's cells by the features on which they can be compared. Stored hashes save reading the values.
 
-    The versions of `own_name` are included however few those are, because their cell names count too.
+    The versions of `own_name` are included however few, because their cell names count too. The current one
+    comes first.
     """
     candidates = defaultdict(list)
-    for version in (item for item in list_all_registrations(layout) if item.info.side == side):
+    versions = [item for item in list_all_registrations(layout) if item.info.side == side]
+    own_versions = [item for item in versions if item.info.name == own_name]
+    for version in (*own_versions[::-1], *(item for item in versions if item.info.name != own_name)):
         name, digest, manifest = version.info.name, version.info.digest, version.manifest
         features = _read_prepared_features(layout, digest)
         read_cells = partial(_read_prepared_cells, layout, registry, version)

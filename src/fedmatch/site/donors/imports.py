@@ -80,7 +80,6 @@ class DonorAdmission:
     def _describe_source(
         self, source: CellSource, indices: Array, values: Sequence[str], kind: ImportKind
     ) -> JoinedSource:
-        batches = self._current.manifest.batches if self._current and self._current.manifest else ()
         return JoinedSource(
             self._name,
             hash_cell_names(source),
@@ -90,7 +89,6 @@ class DonorAdmission:
             kind.is_addition,
             kind.is_synthetic or self._name in self._declaration.unrelated_names,
             kind.has_same_files,
-            any(map(kind.has_same_files, batches)),
         )
 
     def _find_overlap(
@@ -121,7 +119,10 @@ class DonorAdmission:
         """Complete `overlap` with the stored cells that the source has, but leaves out. Return all its donors."""
         if not (unfiltered := overlap.incomplete_digests and read_unfiltered_source(source, column, donors.values)):
             return donors
-        joined, copies = self._describe_source(*unfiltered, kind), list(overlap.copies)
+        joined, copies = (
+            self._describe_source(*unfiltered, kind)._replace(other_batches=overlap.other_batches),
+            list(overlap.copies),
+        )
         found = {copy[:4] for copy in copies}
         for join in join_own_versions(
             self._layout, self._stored, unfiltered.cells, joined, overlap.incomplete_digests, workers

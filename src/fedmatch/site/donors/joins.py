@@ -44,8 +44,17 @@ class JoinedSource(NamedTuple):
     has_unrelated_names: bool = False
     """Whether the steward has stated that its cell names equal those of its own dataset only by chance."""
     has_same_files: Callable[[Batch], bool] = lambda batch: False
-    has_attached_batch: bool = False
-    """Whether the current version has a batch with the same files."""
+    other_batches: Sequence[Batch] = ()
+    """The batches of the current version that it does not repeat."""
+
+    def is_other_batch(self, batch: Batch | None) -> bool:
+        """Return whether `batch`, of any version, has a partition or the files of one of `other_batches`."""
+        digests = {item.values_digest for item in batch.partitions} if batch else set()
+        return any(
+            (batch and batch.origin.files and batch.origin.files == other.origin.files)
+            or not digests.isdisjoint(item.values_digest for item in other.partitions)
+            for other in self.other_batches
+        )
 
 
 class Join(NamedTuple):
@@ -235,12 +244,18 @@ class _VersionJoiner:
             repeated.update([index] * has_copy)
         # Batches can number their cells alike, so names alone identify one only if no values or files do.
         known = repeated.union(index for index, is_same in enumerate(has_same_files) if is_same)
-        for index, (cells, batch) in enumerate(self._ranges if self._is_own and not source.has_unrelated_names else ()):
-            if index not in known and (known or source.has_attached_batch):
-                continue
-            if (named_rows := self._join_by_names(cells, batch, rows[cells], index in known)) is not None:
-                repeated.update([index] * bool((named_rows >= 0).any()))
-                rows[cells] = rows[cells] if source.is_addition else named_rows
+        named_rows = {
+            index: self._join_by_names(cells, batch, rows[cells], index in known)
+            for index, (cells, batch) in enumerate(self._ranges)
+            if self._is_own and not source.has_unrelated_names
+            if index in known or not (known or source.is_other_batch(batch))
+        }
+        found = {index: item for index, item in named_rows.items() if item is not None and (item >= 0).any()}
+        if source.is_addition:
+            repeated.update(found)
+        elif known or len(found) == 1:
+            for index, item in found.items():
+                rows[self._ranges[index][0]] = item
         counts = [int(np.count_nonzero(rows[cells] >= 0)) for cells, _ in self._ranges]
         batches = {
             index: 2 * count > min(cells.stop - cells.start, len(source.name_hashes))
