@@ -53,3 +53,16 @@ With three servers:
 | An upgraded site exports an atlas, or a run of one, with servers of 0.5.0 | | Needs `--offline` |
 
 A hung server used to delay an export by 4 s for each run. It now delays it by 4 s once.
+
+The time of an atlas has not changed measurably. These are four alternating runs of
+`python -m benchmarks.atlas --sites 8 --min-cells 5000 --max-cells 5000 --servers 3 --shards 2 --no-kills`, which has 16
+runs, on four cores of a busy machine. The map and all exports had the same digest.
+
+| | 0.5.0 | With the gates |
+|---|---|---|
+| Seconds until the atlas has ended | 8.0, 8.3, 8.5, 7.8 | 7.6, 8.5, 8.4, 7.2 |
+| Of those, after the last labels | 0.0, 0.4, 0.0, 0.3 | 0.3, 0.5, 0.4, 0.4 |
+| The servers' core-seconds for each run | 0.154, 0.158, 0.170, 0.143 | 0.160, 0.178, 0.176, 0.144 |
+| Seconds for all eight exports | 2.9, 2.5, 2.9, 2.4 | 2.2, 2.2, 1.9, 1.8 |
+
+An atlas of 100 sites has not been timed. Each confirmation of the summaries then takes 100 calls and 100 quorum reads.

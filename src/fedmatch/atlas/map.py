@@ -1,6 +1,6 @@
 """The researcher's map: every site's populations or meta-cells in the atlas's axes, as an AnnData."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import anndata
@@ -62,19 +62,31 @@ def _describe_rows(
     return pd.DataFrame(columns, [f"{name}{separator}{index}" for index in range(len(arrays["shares"]))]), omitted
 
 
+def _name_columns(markers: Collection[str], genes: Collection[str]) -> dict[tuple[Side, str], str]:
+    """Return the column of each side's features. A gene that is named like a marker's column gets the suffix `_rna`."""
+    names: dict[tuple[Side, str], str] = {("protein", marker): marker + MARKER_SUFFIX for marker in markers}
+    marker_names = set(names.values())
+    for gene in genes:
+        name = gene
+        while name in marker_names or (name != gene and name in genes):
+            name += "_rna"
+        names["rna", gene] = name
+    return names
+
+
 def build_map(
     header: AtlasHeader, status: AtlasStatus, datasets: Mapping[str, DatasetPopulations], skipped: Sequence[str]
 ) -> anndata.AnnData:
     """`datasets` are by SITE/DATASET."""
     tables = {name: _decode_table(name, item) for name, item in datasets.items()}
     features = {name: item.content.feature_names or item.request.features for name, item in datasets.items()}
-    sides = {
-        feature + MARKER_SUFFIX * (side == "protein"): side
+    side_features = {
+        side: dict.fromkeys(feature for name in datasets if datasets[name].side == side for feature in features[name])
         for side in SIDES
-        for name in datasets
-        for feature in (features[name] if datasets[name].side == side else ())
     }
-    variables = pd.DataFrame({"side": pd.Categorical(list(sides.values()))}, pd.Index(list(sides), object))
+    column_names = _name_columns(side_features["protein"], side_features["rna"])
+    sides = pd.Categorical([side for side, _ in column_names])
+    variables = pd.DataFrame({"side": sides}, pd.Index(list(column_names.values()), object))
     row_count = sum(len(arrays["labels"]) for arrays in tables.values())
     check_memory(4 * row_count * len(variables), f"a map of {row_count:,} rows and {len(variables):,} features")
     frames, means, messages = list[pd.DataFrame](), np.full((row_count, len(variables)), np.nan, np.float32), []
@@ -83,8 +95,7 @@ def build_map(
         arrays, start = tables[name], sum(map(len, frames))
         frame, omitted = _describe_rows(header, name, item, arrays)
         frames.append(frame)
-        suffix = MARKER_SUFFIX * (item.side == "protein")
-        columns = variables.index.get_indexer([feature + suffix for feature in features[name]])
+        columns = variables.index.get_indexer([column_names[item.side, feature] for feature in features[name]])
         means[start : start + len(frame), columns] = arrays["means"]
         if absent := [features[name][index] for index in np.flatnonzero(np.isnan(arrays["means"]).all(axis=0))]:
             messages.append(f"{name} lacks {', '.join(absent)}, or its floors withhold that")
