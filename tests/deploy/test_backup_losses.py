@@ -203,6 +203,6 @@ def test_backup_lets_a_release_store_its_columns(directory, tmp_path, monkeypatc
 def test_deleted_file_of_an_atlas_replaces_nothing(tmp_path, kind):
     directory = min(extract_atlases(tmp_path / "archive").directory.glob("nodes/*/data/alignments")).parents[1]
     write_backup(directory, tmp_path / "site.zip")
-    delete_files(directory, f"*/{kind}/*")
+    delete_files(directory, f"**/{kind}/*")
     with pytest.raises(InputError, match=f"not replaced.*{kind}/"):
         write_backup(directory, tmp_path / "site.zip")
