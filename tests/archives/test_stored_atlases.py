@@ -13,6 +13,8 @@ from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.releases.selection import create_selection
 from fedmatch.site.atlas_export import load_atlas
 from fedmatch.site.export import load_result
+from fedmatch.site.governance.verification import repair_stored_files
+from fedmatch.site.storage.layout import load_layout
 from tests.archives.archive import extract_atlases
 from tests.archives.exports import assert_same_export, assert_same_listing
 from tests.system.commands import run_command
@@ -48,6 +50,12 @@ def test_stopped_site_exports_both_versions_and_keeps_its_listings(archive, site
     assert_same_versions(archive, site, archive.get_node_directory(site), offline=True)
     for listing in ("audit", "runs", "datasets", "donors", "atlases"):
         assert_same_listing(archive, listing, site)
+
+
+def test_third_copy_of_the_alignments_is_added_and_is_no_damage(archive):
+    layout = load_layout(archive.get_node_directory("rna-2"))
+    assert not list(repair_stored_files(layout))
+    assert len(list(layout.directory.glob("alignments/*.immune.*"))) == 2
 
 
 @pytest.mark.parametrize(("site", "selection"), [("protein-2", {"genes": "*"}), ("rna-2", {"markers": "*"})])

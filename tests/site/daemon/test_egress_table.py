@@ -30,6 +30,7 @@ from fedmatch.releases.interfaces import describe_refusal
 from fedmatch.site.governance import atlas_releases, egress
 from fedmatch.site.governance.atlas_releases import PLAIN_TABLES, AtlasDataset, PlainSummary
 from fedmatch.site.governance.message_rules import MESSAGE_RULES, PlainRefusal, PlainRelease
+from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import get_unpublished_directory
 from fedmatch.site.storage.tombstones import write_run_tombstone
 from tests.archives.archive import extract_archive
@@ -169,6 +170,7 @@ EXPECTED_REASONS = {
 @pytest.fixture(scope="module")
 def shared_sites(tmp_path_factory):
     with closing(SitePair(extract_archive(tmp_path_factory.mktemp("archive"), "0.4.0"))) as sites:
+        sites.rna.prepare_dataset("cells")  # The archive's version releases no means.
         yield sites
 
 
@@ -182,7 +184,8 @@ def sites(shared_sites):
     yield shared_sites
     site.layout.policy_path.write_bytes(policy)
     site.registry.suspended_digests.clear()
-    (get_unpublished_directory(site.layout) / shared_sites.read_record().request.spec.rna_dataset).unlink(True)
+    (get_unpublished_directory(site.layout) / find_registration(site.layout, "cells").info.digest).unlink(True)
+    vars(site.host.state).pop("_commit_entries", None)
     origins.find_catch_up_rejection.return_value = None
     origins.parts._fetch_parts.return_value, origins.parts._fetch_parts.side_effect = [], None
 

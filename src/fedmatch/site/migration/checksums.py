@@ -1,4 +1,4 @@
-"""Adds the checksums and copies that releases up to 0.3.0 did not write. Each step can be killed and repeated."""
+"""Adds the checksums and copies that earlier releases did not write. Each step can be killed and repeated."""
 
 from contextlib import suppress
 from pathlib import Path
@@ -13,6 +13,7 @@ from fedmatch.errors import InputError
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.state.blobs import MirroredStore
 from fedmatch.site.state.content import write_copies
+from fedmatch.site.storage.atlases import create_alignment_store
 from fedmatch.site.storage.catalog import (
     Registration,
     create_catalog_store,
@@ -30,12 +31,16 @@ from fedmatch.system import LAZY_IMPORT_LOCK
 
 
 def add_new_copies(layout: SiteLayout) -> None:
-    """Write the copies whose absence is no damage: of an earlier release's registrations, and the third of a mask."""
+    """Write the copies whose absence is no damage: of an earlier release's registrations, and the third ones."""
     catalog = create_catalog_store(layout)
     for name in catalog.list_incomplete_names():
         if (data := catalog.read_file(name)) and not has_valid_checksum(data):
             catalog.repair_file(name)
-    stores: list[MirroredStore[Any]] = [create_column_store(layout), RunStorage(layout).selection_store]
+    stores: list[MirroredStore[Any]] = [
+        create_column_store(layout),
+        RunStorage(layout).selection_store,
+        create_alignment_store(layout),
+    ]
     for store in stores:
         for name in store.list_incomplete_names():
             if store.verify_file(name).damaged_paths == (store.get_paths(name)[-1],):
