@@ -164,6 +164,12 @@ class SitePair:
         request = RunRequest(str(next(self._nonces)), "researcher", "protein", "rna", spec, ("cells", info.name))
         return RunRecord(self.sign_statement(request), time.time())
 
+    def create_finished_run(self):
+        """Return a new record at the RNA site, with the outcome of the run "succeeded" and the current "cells"."""
+        record = msgspec.structs.replace(self.read_record(), signed_request=self.create_run().signed_request)
+        self.call(self.rna.host.merge_records([record]))
+        return record
+
     def request_key(self, kind, *names):
         """Return the `ComputeRelease` for the RNA site, or the protein site's rejection."""
         record = self.read_record()

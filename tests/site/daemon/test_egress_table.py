@@ -202,10 +202,7 @@ def case(sites, kind, monkeypatch):
     flags = "accept_inconclusive", "atlas_embedding", "atlas_populations", "atlas_profiles", "atlas_metacells"
     lists = "released_labels", "released_genes", "released_gene_profiles"
     sites.rna.edit_policy(**dict.fromkeys(flags, True), **dict.fromkeys(lists, ("*",)))
-    record = sites.create_run()
-    if kind.startswith("Plain"):
-        record = replace(sites.read_record(), signed_request=record.signed_request)
-        sites.call(sites.rna.host.merge_records([record]))
+    record = sites.create_finished_run() if kind.startswith("Plain") else sites.create_run()
     part = create_part(sites, record)
     sites.call(sites.rna.host.outbox.origins.parts.merge_part(part.key, part))
     return SimpleNamespace(record=record, part=part, message=create_message(sites, kind, record, part))

@@ -23,6 +23,7 @@ FORBIDDING_VALUES = {"min_metacell_size": 1000, "min_metacell_donors": 1000}
 @pytest.fixture(scope="module")
 def sites(tmp_path_factory):
     with closing(SitePair(extract_archive(tmp_path_factory.mktemp("archive"), "0.4.0"))) as sites:
+        sites.rna.prepare_dataset("cells")  # The archive's version releases no means.
         yield sites
 
 
@@ -80,7 +81,10 @@ def test_each_policy_key_stops_arrays(sites, site, message_type, key, monkeypatc
 # test_egress_table.py covers the key that applies only to an inconclusive run.
 @pytest.mark.parametrize("key", [k for k in MESSAGE_RULES[PlainRelease].policy_keys if k != "accept_inconclusive"])
 def test_each_policy_key_stops_a_release(sites, site, key):
-    record, kind = sites.read_record(), next((name for name in KINDS if key in KINDS[name].POLICY_KEYS), "labels")
+    record, kind = (
+        sites.create_finished_run(),
+        next((name for name in KINDS if key in KINDS[name].POLICY_KEYS), "labels"),
+    )
     request = create_release_request(record.run_id, record.commits[-1].version, "rna", kind, ("name",))
     site.edit_policy(released_labels=("name",), cell_columns=("name",), released_genes=("name",))
     site.edit_policy(released_gene_profiles=("*",), released_marker_profiles=("*",))
@@ -92,7 +96,7 @@ def test_each_policy_key_stops_a_release(sites, site, key):
 
 
 def test_profile_that_the_policy_has_forbidden_since_its_computation_does_not_leave(sites, site):
-    record, genes = sites.read_record(), site.registry.get_catalog().datasets[0].linkable_features[:2]
+    record, genes = sites.create_finished_run(), site.registry.get_catalog().datasets[0].linkable_features[:2]
     request = create_release_request(record.run_id, record.commits[-1].version, "rna", "gene_profiles", ())
     content = ReleaseContent(b"", version=CONTENT_VERSION, feature_names=genes)
     site.edit_policy(released_gene_profiles=genes[:1])
