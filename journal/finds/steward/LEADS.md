@@ -3,6 +3,9 @@
 Each script runs the real commands. `steward.py` adds source files to the harness of `../operations`. Pass the Python of 0.5.0
 as `--old-python` to compare the releases. Each of the eight finds has repeated, and its control has passed.
 
+At commit 28734952, six of the scripts pass. `check_reports_kept_spelling.py` and `restore_forgets_relative_mirror.py` still show
+their bugs. The two scripts with visits also pass if the second visit is requantified. If it is moved too, it is refused.
+
 ## What held
 
 Five histories were run by hand, one time each, with 5,000 cells. Three began with 0.5.0.
