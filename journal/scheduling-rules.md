@@ -46,7 +46,7 @@ Their measurements are in [nodes that hang](protocol-stalls.md), [admission](sit
 | A server's reply to a client is overdue | 0.5 s, or three times the client's usual latency | The client also asks the next server, and asks this one last for 30 s |
 | A client's long poll is silent | 1 s | The client probes the server each second. If that is overdue, or the ledger is slow, the poll is overdue too |
 | A server does not answer a site's probe, which follows an announcement, or 0.25 s of silence while it drives a run | 1 s | Until it does, it drives only the runs that no other server can |
-| A server's ledger operation is slow | 0.4 s | For 10 s it drives only the runs that no faster server can |
+| A server's ledger operation is slow | 0.4 s | For 10 s it drives only the runs that no faster server can. It declines a run that it loses for 60 s times the number of such losses |
 | A server's ledger operation blocks | 2.5 s | The server gives up its runs and shards until the operation returns |
 | A site's disk operation blocks | 10 s, or half the round deadline if that is less | Its runs free their capacity |
 | A site's step or result is slow | The round deadline | That run frees its capacity; all runs do if every thread for steps, or for results, is that slow |

@@ -35,6 +35,7 @@ from fedmatch.protocol.records import (
     compute_run_id,
 )
 from fedmatch.protocol.releases import ReleaseKind, ReleaseRequest, create_release_request
+from fedmatch.protocol.sizes import check_summary_size
 from fedmatch.protocol.spec import (
     DEFAULT_SAMPLE_SIZE,
     MAX_FILTER_VALUE_COUNT,
@@ -48,7 +49,7 @@ from fedmatch.protocol.text import check_utf8
 from fedmatch.replication.client import IncompleteListError, QuorumClient
 from fedmatch.replication.list_gaps import ListedRuns
 from fedmatch.replication.replies import merge_statuses
-from fedmatch.replication.search import RunQuery, clamp_time, collect_datasets, search_runs
+from fedmatch.replication.search import RunQuery, clamp_time, collect_datasets, list_unknown_catalogs, search_runs
 from fedmatch.transport.servers import encode_request
 
 if TYPE_CHECKING:
@@ -182,6 +183,7 @@ class Client:
         spec = Spec(
             protein.digest, rna.digest, resolved.links, parameters, protein_where=protein_filter, rna_where=rna_filter
         )
+        check_summary_size(spec, (protein.metacell_count, rna.metacell_count))
         researcher = read_identity(self._directory).name
         request = _validate_fields(
             RunRequest(
@@ -236,7 +238,6 @@ class Client:
 
         Outages of the servers are waited out. `on_progress` gets the status after each round and every few seconds.
         """
-        run_id = self.expand_run_id(run_id)
         deadline = time.monotonic() + (float("inf") if timeout_seconds is None else timeout_seconds)
         status, interval_seconds, report_time = None, _MIN_POLL_SECONDS, time.monotonic()
         while True:
@@ -244,6 +245,7 @@ class Client:
             wait_seconds = min(max(deadline - start_time, 0.0), _LONG_POLL_SECONDS)
             known_rounds = None if on_progress is None else status.rounds if status else 0
             try:
+                run_id = self.expand_run_id(run_id)
                 status = self._query_status(api.GetStatus(run_id, wait_seconds, known_rounds))
                 report_time = start_time
             except (UnavailableError, NotFoundError) as error:
@@ -350,7 +352,8 @@ class Client:
             self._sign_statement(create_release_request(run.run_id, run.version, sender, kind, tuple(map(str, names))))
         )
         while True:
-            _, status = self._servers.query_server(request, api.ReleaseStatus, run.run_id, _RELAY_SECONDS)
+            server, status = self._servers.query_server(request, api.ReleaseStatus, run.run_id, _RELAY_SECONDS)
+            request = msgspec.structs.replace(request, pending_server=server)
             if status.reason is not None:
                 raise (PolicyError if status.state == "refused" else InputError)(status.reason)
             if on_progress is not None:
@@ -379,23 +382,38 @@ class Client:
 
         `include_unfinished` adds the older runs that have not ended. The other options select runs before `count`
         applies: `name` may have the wildcards `*` and `?`, and the submit must be at or after `since` and before
-        `until`. They search the newest 10,000 runs, and warn if an older one might have been listed.
+        `until`. Without an exact `name`, they search the newest 10,000 runs, and warn if an older one might have been
+        listed.
 
         While the servers have not heard from some sites, the list can lack the runs with them. It then warns, and
         names them in its `unknown_sites`.
         """
         query = RunQuery(name, researcher, site, state, clamp_time(since), clamp_time(until))
-        if query == RunQuery():
-            statuses = self._servers.list_runs(count, bool(include_unfinished))
-        else:
-            statuses = search_runs(lambda size: self._servers.list_runs(size, bool(include_unfinished)), query, count)
+
+        def list_newest_runs(size: int) -> ListedRuns:
+            return self._servers.list_runs(size, bool(include_unfinished), None, query.exact_name, query.may_select)
+
+        statuses = search_runs(list_newest_runs, query, count, bool(include_unfinished))
         if statuses.gap:
             warnings.warn(statuses.gap.message, stacklevel=2)
         return statuses
 
     def list_datasets(self) -> dict[str, DatasetInfo]:
-        """Return by "SITE/DATASET" the datasets that this researcher may use, also those of absent sites."""
-        return collect_datasets(self.get_overviews())
+        """Return by "SITE/DATASET" the datasets that this researcher may use, also those of absent sites.
+
+        It omits, with a warning, the sites whose current policy is unknown.
+        """
+        overviews = self.get_overviews()
+        reasons = list_unknown_catalogs(overviews, self._servers.members.placement.live_servers)
+        for site, reason in reasons.items():
+            warnings.warn(f"the datasets of site {site} are omitted: {reason}", stacklevel=2)
+        return {key: info for key, info in collect_datasets(overviews).items() if key.partition("/")[0] not in reasons}
+
+    def _list_all_datasets(self) -> dict[str, DatasetInfo]:
+        """An atlas that is planned from a partial list would lose the datasets of the omitted sites."""
+        if reasons := list_unknown_catalogs(overviews := self.get_overviews()):
+            raise UnavailableError("; ".join(reasons.values()))
+        return collect_datasets(overviews)
 
     def describe_methods(self, run_id: str) -> str:
         """Return a paragraph for a publication's methods, with the release, the floors and the options of a run."""
@@ -435,7 +453,7 @@ class Client:
     def _atlases(self) -> "AtlasClient":
         from fedmatch.atlas.client import AtlasClient
 
-        return AtlasClient(self._directory, self._servers, self.list_datasets)
+        return AtlasClient(self._directory, self._servers, self._list_all_datasets)
 
     def submit_atlas(
         self,
@@ -679,6 +697,8 @@ def _validate_run_id(run_id: str) -> str:
 def _select_dataset(site: api.SiteInfo, side: Side, name: str | None) -> DatasetInfo:
     datasets = [dataset for dataset in site.datasets if dataset.side == side]
     names = ", ".join(dataset.name for dataset in datasets)
+    if site.is_catalog_outdated:
+        raise UnavailableError(api.describe_outdated_catalog(site.name))
     if not site.is_researcher_listed:
         raise PolicyError(f"the policy of site {site.name} does not list this researcher; ask the site's steward")
     if not datasets:

@@ -62,7 +62,7 @@ def execute_sql(directory, statement, *parameters):
 
 
 def list_newest_records(ledger, count):
-    return ledger.read_records(ledger.list_newest_run_ids(REQUEST.researcher, DATASETS, count))
+    return ledger.read_records(list(ledger.list_newest_run_ids(REQUEST.researcher, DATASETS, count)))
 
 
 def restore_backup(ledger, directory, backup_directory):
@@ -106,9 +106,9 @@ def test_list_has_own_runs_and_those_between_visible_datasets(open_ledger):
     ledger.store_records(records)
     ledger.store_records([replace(records[2], submitted_at=-1.0), create_run(3, tombstone=records[3].signed_request)])
     run_ids, no_datasets = [record.run_id for record in records], dict.fromkeys(SIDES, ())
-    assert ledger.list_newest_run_ids(REQUEST.researcher, no_datasets, 9) == [run_ids[1], run_ids[0], run_ids[2]]
-    assert ledger.list_newest_run_ids("other", DATASETS, 9) == [run_ids[0], run_ids[2]]
-    assert ledger.list_newest_run_ids("other", DATASETS | {"rna": ()}, 9) == []
+    assert list(ledger.list_newest_run_ids(REQUEST.researcher, no_datasets, 9)) == [run_ids[1], run_ids[0], run_ids[2]]
+    assert list(ledger.list_newest_run_ids("other", DATASETS, 9)) == [run_ids[0], run_ids[2]]
+    assert ledger.list_newest_run_ids("other", DATASETS | {"rna": ()}, 9) == {}
 
 
 @pytest.mark.parametrize("record_count", [0, PAGE_RECORD_COUNT - 1, PAGE_RECORD_COUNT, 2 * PAGE_RECORD_COUNT + 1])
@@ -466,6 +466,8 @@ def count_instructions(ledger, history_count):
         "read": lambda: ledger.read_record(record.run_id),
         "list newest": lambda: list_newest_records(ledger, 10),
         "list of one who sees none": lambda: ledger.list_newest_run_ids("other", DATASETS | {"rna": [("a", "")]}, 10),
+        "find a name": lambda: ledger.list_newest_run_ids(REQUEST.researcher, DATASETS, 10, name="absent"),
+        "find a prefix": lambda: ledger.list_newest_run_ids(REQUEST.researcher, DATASETS, 10, record.run_id[:8]),
         "list unsettled": ledger.list_unsettled_records,
         "first page": lambda: ledger.read_page(Cursor(), SITE),
         "last page": lambda: ledger.read_page(cursor, SITE),

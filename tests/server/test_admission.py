@@ -1,5 +1,8 @@
+from unittest.mock import patch
+
 from msgspec.structs import replace
 
+from fedmatch.protocol import records
 from fedmatch.server.admission import Admission
 from fedmatch.server.runs import ActiveRun
 from tests.simulator.simulation import create_record
@@ -48,3 +51,21 @@ def test_ranks_follow_the_admission_and_a_new_researcher_starts_at_the_first():
     for run in runs[3:]:
         admission.add_run(run)
     assert ([run.rank for run in runs], admission.driver_count) == ([0, 1, 2, 1, 2, 3], 5)
+
+
+def test_scan_of_more_runs_than_the_cache_holds_decodes_no_request():
+    runs = [create_run(index) for index in range(records.decode_run_request.cache_info().maxsize + 1)]
+    with patch.object(records, "compute_run_id", wraps=records.compute_run_id) as compute_run_id:
+        assert Admission("server-1").sort_runs(runs) == runs
+    assert compute_run_id.call_count == 0
+    assert runs[0].record.request.spec.links is runs[-1].record.request.spec.links
+
+
+def test_stopped_runs_get_a_bounded_number_of_drivers_and_leave_one_for_another_pair():
+    admission = Admission("server-1")
+    for index in range(3000):
+        run = create_run(index, rna_site=f"rna-{index // 500}")
+        run.record = replace(run.record, cancellation=run.record.signed_request)
+        if admission.may_end_run(run.record.request):
+            admission.add_run(run)
+    assert admission.driver_count == 4 * 256 + 2

@@ -154,11 +154,12 @@ def test_cancellation_holds_and_shows_while_sites_are_down(cluster, absent_sites
     for site in absent_sites:
         cluster.nodes[site].kill_process()
     if absent_sites == SITES:
-        # A server that still had a link would store the cancellation, which no status could then show or omit.
+        with pytest.raises(UnavailableError, match="site protein-1"):  # A server may still have a link, and store it.
+            cluster.client.cancel_run(run_id)
+        assert not cluster.client.get_status(run_id).is_terminal
         wait_until(lambda: not any(site.is_connected for view in cluster.client.get_overviews() for site in view.sites))
         with pytest.raises(UnavailableError, match="neither site protein-1 nor site rna-1"):
             cluster.client.cancel_run(run_id)
-        assert not cluster.client.get_status(run_id).is_terminal
         cluster.nodes["protein-1"].start_process()
         wait_until(lambda: all(overview.sites[0].is_ready for overview in cluster.client.get_overviews()))
     assert cluster.client.cancel_run(run_id).state == "cancelled"

@@ -6,7 +6,8 @@ from types import SimpleNamespace
 import pytest
 
 from fedmatch.errors import UnavailableError
-from fedmatch.transport.connection import ConnectionClosedError
+from fedmatch.transport.connection import ConnectionClosedError, MessageTooLargeError
+from fedmatch.transport.framing import CHUNK_BYTES
 from tests.transport.consortium import OPTIONS, Echo, run_async, wait_until
 from tests.transport.tunnel import start_tunnel
 
@@ -90,3 +91,29 @@ async def test_unneeded_link_is_silent_answers_a_probe_and_still_notices_a_parti
             monkeypatch.setattr("fedmatch.transport.connection._IDLE_TIMEOUT_SECONDS", 1.0)
         await wait_until(lambda: accepted.is_closed)
         assert accepted.close_reason == "the peer was silent for timeout_seconds=1.0"
+
+
+@run_async
+async def test_frame_that_takes_longer_than_the_timeout_arrives(consortium):
+    async with (
+        consortium.listen(options=replace(OPTIONS, timeout_seconds=2.0)),
+        start_tunnel(consortium.port) as tunnel,
+        consortium.connect(proxy=tunnel.url) as connection,
+    ):
+        tunnel.read_bytes, tunnel.read_delay_seconds = CHUNK_BYTES // 32, 0.1
+        await connection.call(Echo(0))  # The tunnel's pending reads still have the earlier size.
+        assert await connection.call(Echo(1, bytes(CHUNK_BYTES - 100))) == Echo(1, bytes(CHUNK_BYTES - 100))
+
+
+@run_async
+async def test_oversized_message_fails_its_call_and_not_the_connection(consortium):
+    async def enlarge_message(_, message):
+        return Echo(0, bytes(message.index))
+
+    options = replace(OPTIONS, max_message_bytes=1000)
+    async with consortium.listen(enlarge_message, options), consortium.connect(options=options) as connection:
+        connection.notify(Echo(0, bytes(1001)))
+        for message in (Echo(0, bytes(1001)), Echo(1001)):
+            with pytest.raises(MessageTooLargeError, match="above the limit of 1,000 bytes"):
+                await connection.call(message)
+        assert await connection.call(Echo(1)) == Echo(0, bytes(1))

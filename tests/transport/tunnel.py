@@ -11,6 +11,7 @@ class Tunnel:
         self.requests = []
         self.status = 200
         self.delay_seconds = 0
+        self.read_bytes, self.read_delay_seconds = 1 << 16, 0
         self.forwarding = asyncio.Event()
         self.forwarding.set()
         self.tasks = []
@@ -28,9 +29,10 @@ class Tunnel:
     async def copy_stream(self, reader, writer):
         try:
             with suppress(OSError, RuntimeError):
-                while (data := await reader.read(1 << 16)) and await self.forwarding.wait():
+                while (data := await reader.read(self.read_bytes)) and await self.forwarding.wait():
                     writer.write(data)
                     await writer.drain()
+                    await asyncio.sleep(self.read_delay_seconds)
         finally:
             writer.close()
 

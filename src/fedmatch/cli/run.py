@@ -283,7 +283,8 @@ def _print_runs(statuses: Sequence[RunStatus]) -> None:
 
 def list_datasets(cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """List the datasets that you may use, with their floors and the columns that their policies release."""
-    datasets = (client := Client(cluster)).list_datasets()
+    with print_warnings():
+        datasets = (client := Client(cluster)).list_datasets()
     if as_json:
         print_json(datasets)
         return

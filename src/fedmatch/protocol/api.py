@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedmatch.protocol.messages import Catalog, Cursor, DatasetInfo, Level, Membership, Message, Page
-from fedmatch.protocol.records import Name, RunId, RunRecord, Signed, TerminalState, describe_removal
+from fedmatch.protocol.records import Name, RunId, RunName, RunRecord, Signed, TerminalState, describe_removal
 from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.protocol.text import escape_text
 
@@ -33,6 +33,10 @@ RunState = Literal["queued", "running", "paused", TerminalState]
 
 def describe_unfinished_removal(run_id: str) -> str:
     return f"run {run_id} has not ended; cancel it before you remove it"
+
+
+def describe_outdated_catalog(site: str) -> str:
+    return f"site {site} cannot publish its policy, because its audit log is not writable"
 
 
 def describe_other_servers(servers: frozenset[str]) -> str:
@@ -74,6 +78,8 @@ class RequestRelease(Message, frozen=True):
     """Repeated until the release is no longer pending."""
 
     signed_release: Signed
+    pending_server: Name | None = None
+    """The server that has last replied `pending`. It does not start again a delivery that is still on its way."""
 
 
 class GetStatus(Message, frozen=True):
@@ -82,8 +88,6 @@ class GetStatus(Message, frozen=True):
     """How long the run's owner may wait for the run to end before it replies."""
     known_rounds: int | None = None
     """If given, the owner also replies as soon as more rounds than this are committed."""
-    allow_partial: bool = True
-    """Constant. Without it, a server of release 0.4.0 replies only if it has a read quorum alone."""
 
 
 class GetRecord(Message, frozen=True):
@@ -105,12 +109,12 @@ class ListRuns(Message, frozen=True):
     count: Annotated[int, msgspec.Meta(ge=1, le=MAX_LIST_COUNT)]
     include_unfinished: bool = False
     """Whether to add the older runs that have not ended."""
-    allow_partial: bool = True
-    """The field of the same name in `GetStatus`."""
     needs_sites: bool = True
     """Whether the server first pulls its sites. That is unnecessary if all servers answer and have caught up."""
     run_id_prefix: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{0,64}\Z")] = ""
     """Selects the runs before `count` applies."""
+    name: RunName | msgspec.UnsetType = msgspec.UNSET
+    """Selects them likewise. A server of release 0.5.0 ignores it."""
 
 
 class GetSites(Message, frozen=True):
@@ -188,15 +192,16 @@ class StatusReply(RunStatus, frozen=True):
     epoch: str = ""
     """Changes whenever the server may have lost a write."""
     has_unreported_commit: bool = False
-    """Whether `rounds` omits a commit that this process has made, and of which it knows no copy."""
-    site_notice: str | None = None
-    """For a client of release 0.4.0: the part of `notice` that the sites have added."""
+    """Whether it omits a commit or a cancellation that this process has added, and of which it knows no copy."""
+    unconfirmed_catalogs: dict[str, int] = {}
+    """The version of each catalog that its site has not confirmed after the request. Release 0.5.0 sends none."""
 
 
 class CatalogView(msgspec.Struct, frozen=True):
     version: int
     dataset_keys: frozenset[str]
     """The datasets on which the researcher may see the runs of others."""
+    is_outdated: bool = False
 
 
 class RunList(msgspec.Struct, frozen=True):
@@ -220,15 +225,15 @@ class RunList(msgspec.Struct, frozen=True):
     dataset_keys: dict[str, tuple[str, ...]] = {}
     """By run id, the datasets of each listed run of another researcher."""
     replying_sites: frozenset[str] = frozenset()
-    """For a client of release 0.4.0: like `current_sites`, but at any level."""
+    """The sites, at any level, that have confirmed their catalogs after the request."""
     unlisted_sites: frozenset[str] = frozenset()
     """Retired sites whose catalog the server has lost, so that it omits runs of other researchers."""
-    uncertain_run_ids: set[str] = set()
-    """The runs whose status a client of release 0.4.0 has to read."""
-    copy_sites: dict[str, frozenset[str]] | None = None
-    """By run id, each `StatusReply.copy_sites` that lacks one of the run's sites. Release 0.4.0 sends none."""
+    copy_sites: dict[str, frozenset[str]] = {}
+    """By run id, each `StatusReply.copy_sites` that lacks one of the run's sites."""
     sort_times: dict[str, float] = {}
     """By run id, each `RunRecord.sort_time` that differs from `submitted_at`."""
+    cutoff_time: float | None = None
+    """The sort time up to which `count` has omitted runs, or -inf if it has omitted none. Release 0.5.0 sends none."""
 
     def get_sort_time(self, status: RunStatus) -> float:
         return self.sort_times.get(status.run_id, status.submitted_at)
@@ -264,6 +269,8 @@ class SiteInfo(msgspec.Struct, frozen=True):
     """The epoch of the connected site's status, for the nonce of a new run."""
     withdrawn_digests: frozenset[str] = frozenset()
     """The datasets that `datasets` omits because of a withdrawal which the site has published while it was stopped."""
+    is_catalog_outdated: bool = False
+    """Whether `datasets` is empty because the site cannot publish a change."""
 
     @property
     def is_serving(self) -> bool:

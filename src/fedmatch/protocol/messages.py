@@ -27,6 +27,8 @@ from fedmatch.protocol.typed_records import TypedRecord
 from fedmatch.protocol.versions import compute_digest
 
 MAX_MESSAGE_BYTES = 128 << 20
+MAX_ARRAY_BYTES = MAX_MESSAGE_BYTES - (2 << 20)
+"""What the arrays of one message may take, beside its other fields."""
 MAX_STEP_COUNT = 16
 PAGE_RECORD_COUNT = 200
 SITE_PATH, SHARD_PATH = "/v1/site", "/v1/shard"
@@ -50,6 +52,10 @@ class NodeVersion(msgspec.Struct, frozen=True, order=True):
 
 NODE_VERSION = NodeVersion(6, ALGORITHM_VERSION)
 ALL_RESEARCHERS = "*"
+
+
+def describe_oversized_round(cause: object) -> str:
+    return f"the run is too large: {cause}; submit it with a smaller --sample-size or fewer links"
 
 
 def describe_upgrade(outdated_node: str) -> str:
@@ -474,6 +480,8 @@ class Catalog(Message, frozen=True):
     """For each published name, its superseded and withdrawn datasets. Their runs stay visible; none can start."""
     version: int = 0
     """Rises with every change, so that a client can tell which server has the newest catalog of an absent site."""
+    is_outdated: bool = False
+    """Set by a server whose site has reported `is_catalog_outdated`. Such a catalog grants nothing."""
 
     def list_names(self, digest: str) -> list[str]:
         """Return the published names that have or had the dataset `digest`."""

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterable, Mapping
 from functools import lru_cache
 
+from fedmatch.protocol.placement import SCANNED_RUN_COUNT
 from fedmatch.protocol.versions import compute_digest
 
 
@@ -12,7 +13,7 @@ def rank_servers(run_id: str, servers: Iterable[str]) -> list[str]:
 
 
 # A server selects the owner of every unsettled run in every scheduling pass.
-_rank_server_set = lru_cache(maxsize=1 << 14)(rank_servers)
+_rank_server_set = lru_cache(maxsize=SCANNED_RUN_COUNT)(rank_servers)
 
 
 def get_fair_share(capacity: int) -> int:

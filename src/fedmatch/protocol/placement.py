@@ -24,6 +24,10 @@ def get_site_key(site: str) -> str:
     return compute_digest(site.encode())
 
 
+SCANNED_RUN_COUNT = 1 << 15
+"""The size of a cache by run id. A scheduling pass scans all unfinished runs, and would miss a smaller one for each."""
+
+
 class _Ring:
     def __init__(self, servers: Group) -> None:
         self._servers = servers
@@ -32,7 +36,7 @@ class _Ring:
             digits = hashlib.shake_128(server.encode()).hexdigest(_POINTS_PER_SERVER * KEY_LENGTH // 2)
             points += [(digits[start : start + KEY_LENGTH], server) for start in range(0, len(digits), KEY_LENGTH)]
         self._points = sorted(points)
-        self.get_group = lru_cache(maxsize=1 << 12)(self._find_group)
+        self.get_group = lru_cache(maxsize=SCANNED_RUN_COUNT)(self._find_group)
 
     def _find_group(self, key: str) -> Group:
         if not self._points:

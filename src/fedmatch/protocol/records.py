@@ -6,14 +6,14 @@ that changes it, so copies can be exchanged in any order and any number of times
 
 import enum
 from collections.abc import Callable
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from operator import attrgetter
 from typing import Annotated, Literal
 
 import msgspec
 
 from fedmatch.protocol.signatures import is_signed_with
-from fedmatch.protocol.spec import SIDES, RoundReport, Side, Spec
+from fedmatch.protocol.spec import SIDES, Link, RoundReport, Side, Spec
 from fedmatch.protocol.versions import compute_digest, compute_spec_digest
 
 MAX_ROUND_COUNT = 64
@@ -41,7 +41,7 @@ RunName = Annotated[str, msgspec.Meta(pattern=RUN_NAME_PATTERN)]
 TerminalState = Literal["succeeded", "failed", "refused", "cancelled"]
 
 
-class Signed(msgspec.Struct, frozen=True):
+class Signed(msgspec.Struct, frozen=True, dict=True):
     """An encoded statement with the signature and the certificate of its author."""
 
     body: Annotated[bytes, msgspec.Meta(max_length=1 << 17)]
@@ -52,6 +52,11 @@ class Signed(msgspec.Struct, frozen=True):
     def is_consistent(self) -> bool:
         """False for a notice that release 0.3.0 signed during a key replacement, which every peer rejects."""
         return is_signed_with(self.body, self.certificate, self.signature)
+
+    @cached_property
+    def decoded_run(self) -> "tuple[str, RunRequest]":
+        """The id and the request of a run. A scan of more runs than any shared cache holds must not decode them."""
+        return decode_run_request(self.body)
 
 
 class RunRequest(msgspec.Struct, frozen=True, tag="run"):
@@ -153,11 +158,11 @@ class SignedRun(msgspec.Struct, frozen=True):
 
     @property
     def run_id(self) -> str:
-        return decode_run_request(self.signed_request.body)[0]
+        return self.signed_request.decoded_run[0]
 
     @property
     def request(self) -> RunRequest:
-        return decode_run_request(self.signed_request.body)[1]
+        return self.signed_request.decoded_run[1]
 
 
 class RunRecord(SignedRun, frozen=True):
@@ -180,8 +185,8 @@ class RunRecord(SignedRun, frozen=True):
     """`submitted_at`, raised above the `sort_time` of each run that the server knew. Release 0.3.0 stored none."""
 
     def __post_init__(self) -> None:
-        decode_run_request(self.signed_request.body)
-        if self.signed_notices and any(notice.run_id != self.run_id for notice in self.notices):
+        run_id = self.run_id  # Validates the request.
+        if self.signed_notices and any(notice.run_id != run_id for notice in self.notices):
             raise ValueError(f"the record of run {self.run_id} has a notice of another run")
         if (self.outcome is None) != (self.outcome_stage == OutcomeStage.NONE):
             raise ValueError(f"outcome {self.outcome} does not fit outcome_stage {self.outcome_stage.name}")
@@ -301,7 +306,15 @@ def compute_run_id(request_body: bytes) -> str:
 @lru_cache(maxsize=4096)
 def decode_run_request(body: bytes) -> tuple[str, RunRequest]:
     """Return the run's id and its request."""
-    return compute_run_id(body), msgspec.msgpack.decode(body, type=RunRequest)
+    request = msgspec.msgpack.decode(body, type=RunRequest)
+    msgspec.structs.force_setattr(request.spec, "links", _share_links(request.spec.links))
+    return compute_run_id(body), request
+
+
+@lru_cache(maxsize=256)
+def _share_links(links: tuple[Link, ...]) -> tuple[Link, ...]:
+    """Return one object for equal `links`. 512 decoded links take 100 kB, and a queue can have 10,000 runs."""
+    return links
 
 
 def merge_records(stored: RunRecord | None, received: RunRecord) -> RunRecord:

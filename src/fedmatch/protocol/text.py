@@ -12,6 +12,10 @@ def escape_text(text: str) -> str:
     return _CONTROL_CHARACTERS.sub(lambda match: match[0].encode("unicode_escape").decode(), text)
 
 
+def shorten_text(text: str, max_length: int) -> str:
+    return text if len(text) <= max_length else f"{text[:max_length]}... ({len(text) - max_length:,} more characters)"
+
+
 def check_utf8(*texts: object) -> None:
     """Raise `InputError` if one of `texts` has a surrogate, as Python makes of an argument that is not UTF-8."""
     for text in texts:

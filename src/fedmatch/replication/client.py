@@ -6,17 +6,27 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from pathlib import Path
 from typing import Concatenate, ParamSpec, TypeVar
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedmatch.errors import FedmatchError, NotFoundError, PolicyError, UnavailableError
+from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.placement import COPY_COUNT, Group
 from fedmatch.protocol.records import RunRecord, Signed, merge_records
-from fedmatch.replication.list_gaps import ListedRuns, ListGap, find_list_gap
+from fedmatch.replication.list_gaps import (
+    ListedRuns,
+    ListGap,
+    describe_unconfirmed_policies,
+    find_list_gap,
+    find_policy_gap,
+    merge_gaps,
+)
 from fedmatch.replication.progress import get_record_progress, get_status_progress
 from fedmatch.replication.quorum import describe_missing_pulls, is_write_quorum
 from fedmatch.replication.replies import (
+    find_cutoff_time,
     get_sites,
     has_newest_runs,
     is_status_current,
@@ -31,6 +41,8 @@ from fedmatch.transport.servers import ServerPool, combine_errors
 _Reply = TypeVar("_Reply")
 _Parameters = ParamSpec("_Parameters")
 _MAX_OWNER_COUNT = 1 << 16
+_MIN_STATUSES_PER_SECOND = 250
+"""A tenth of the rate at which an idle server lists runs, because concurrent lists take turns."""
 _RECORD_ATTEMPT_COUNT = 4
 """A run can gain a cancellation, an outcome or a notice between the requests for its status and its record."""
 
@@ -66,6 +78,7 @@ def _repeat_for_new_servers(
 class QuorumClient(ServerPool):
     def __init__(self, directory: Path) -> None:
         super().__init__(directory)
+        self._directory = directory
         self._owners: dict[str, str | None] = {}
         """The server that last drove each unfinished run."""
 
@@ -214,7 +227,26 @@ class QuorumClient(ServerPool):
             replies = others
         if _list_acknowledging_nodes(replies) <= replies.keys():
             self._check_membership(run_id)
+        if (
+            _list_unconfirmed_sites(replies)
+            and merge_statuses(replies).researcher != read_identity(self._directory).name
+        ):
+            self._check_catalogs(run_id, replies)
         return replies
+
+    def _check_catalogs(self, run_id: str, replies: Mapping[str, api.StatusReply]) -> None:
+        """Raise `UnavailableError` unless the newest catalog of each site has permitted one of `replies`.
+
+        An edit of a policy can reach a single server, so only the site itself, or all the run's servers, rule it out.
+        """
+        holders = self._list_holders(run_id, replies)
+        for site in sorted(_list_unconfirmed_sites(replies)):
+            infos, _ = self.broadcast_request(holders, api.GetSites((site,)), list[api.SiteInfo])
+            version = max(reply.unconfirmed_catalogs[site] for reply in replies.values())
+            if infos and select_newest_site(info for (info,) in infos.values()).is_catalog_outdated:
+                raise UnavailableError(api.describe_outdated_catalog(site))
+            if servers := holders - {name for name, (info,) in infos.items() if info.catalog_version <= version}:
+                raise UnavailableError(f"run {run_id} may be hidden: {describe_unconfirmed_policies([site], servers)}")
 
     def confirm_status(
         self, run_id: str, replies: Mapping[str, api.StatusReply], *, is_new: bool = False
@@ -232,8 +264,11 @@ class QuorumClient(ServerPool):
         for _ in range(_RECORD_ATTEMPT_COUNT):
             progress = get_status_progress(merge_statuses(replies))
             record = self._merge_records(run_id, replies)
-            record = replace(record, commits=record.commits[: progress.round_count])
+            cancellation = record.cancellation if progress.is_cancel_requested else None
+            record = replace(record, commits=record.commits[: progress.round_count], cancellation=cancellation)
             if get_record_progress(record) == progress:
+                if record.commits:  # The run's own researcher too sees the reports only while listed.
+                    self._check_catalogs(run_id, replies)
                 return record
             replies = self.read_statuses(api.GetStatus(run_id), run_id)
         raise UnavailableError(f"the servers' records of run {run_id} differ from its status; repeat the request")
@@ -308,43 +343,54 @@ class QuorumClient(ServerPool):
         return {server: reply.status for server, reply in replies.items()}
 
     @_repeat_for_new_servers
-    def list_runs(self, count: int, include_unfinished: bool, key: str | None = None) -> ListedRuns:
-        """Return the newest runs of all servers, or those of the servers of the run id prefix `key`."""
-        requested_count, removed_ids = count, set[str]()
-        run_lists, gap = self._read_run_lists(requested_count, include_unfinished, key)
+    def list_runs(
+        self,
+        count: int,
+        include_unfinished: bool,
+        key: str | None = None,
+        name: str | None = None,
+        is_needed: Callable[[api.RunStatus], bool] = lambda _: True,
+    ) -> ListedRuns:
+        """Return the newest runs of all servers, or those with the run id prefix `key` or with `name`.
+
+        The list can have further runs. Only the status of a run that `is_needed` is sure to be current.
+        """
+        request = api.ListRuns(count, include_unfinished, run_id_prefix=key or "", name=name or UNSET)
+        run_lists, gap = self._read_run_lists(request)
+        removed_ids = set[str]()
         while True:
             unknown_sites, placement = (gap and gap.sites) or frozenset(), self.members.placement
             statuses = merge_run_lists(run_lists, placement, count, include_unfinished, unknown_sites, removed_ids)
-            if requested_count < api.MAX_LIST_COUNT and not has_newest_runs(
-                statuses, count, run_lists, requested_count
-            ):
-                requested_count = min(2 * requested_count, api.MAX_LIST_COUNT)
-                run_lists, gap = self._read_run_lists(requested_count, include_unfinished, key)
+            if request.count < api.MAX_LIST_COUNT and not has_newest_runs(statuses, count, run_lists, request.count):
+                request = replace(request, count=min(2 * request.count, api.MAX_LIST_COUNT))
+                run_lists, gap = self._read_run_lists(request)
                 continue
-            listed = self._confirm_statuses(ListedRuns(statuses, gap), run_lists)
+            listed = ListedRuns(statuses, gap, find_cutoff_time(statuses, count, run_lists, request.count))
+            listed = self._confirm_statuses(listed, run_lists, is_needed)
             if not any(status.is_removed for status in listed):
                 return listed
             removed_ids.update(status.run_id for status in listed if status.is_removed)  # Older runs replace them.
 
-    def _confirm_statuses(self, listed: ListedRuns, run_lists: Mapping[str, api.RunList]) -> ListedRuns:
-        """Read each status again that no report quorum is known to hold."""
-        run_ids = list_unreplicated_run_ids(listed, run_lists, self.members.placement)
-        run_ids |= {status.run_id for status in listed if not listed.unknown_sites.isdisjoint(get_sites(status))}
+    def _confirm_statuses(
+        self, listed: ListedRuns, run_lists: Mapping[str, api.RunList], is_needed: Callable[[api.RunStatus], bool]
+    ) -> ListedRuns:
+        """Read each needed status again that no report quorum is known to hold."""
+        needed = list(filter(is_needed, listed))
+        run_ids = list_unreplicated_run_ids(needed, run_lists, self.members.placement)
+        run_ids |= {status.run_id for status in needed if not listed.unknown_sites.isdisjoint(get_sites(status))}
         try:
             statuses = [self._read_status(status.run_id) if status.run_id in run_ids else status for status in listed]
         except (UnavailableError, PolicyError) as error:
             causes = listed.gap and listed.gap.message, f"the list of runs may be outdated: {error}"
             raise IncompleteListError("; ".join(filter(None, causes)), list(listed)) from error
-        return ListedRuns(statuses, listed.gap)
+        return ListedRuns(statuses, listed.gap, listed.cutoff_time)
 
     def _read_status(self, run_id: str) -> api.RunStatus:
         return merge_statuses(self.read_statuses(api.GetStatus(run_id), run_id))
 
-    def _read_run_lists(
-        self, count: int, include_unfinished: bool, key: str | None
-    ) -> tuple[dict[str, api.RunList], ListGap | None]:
+    def _read_run_lists(self, request: api.ListRuns) -> tuple[dict[str, api.RunList], ListGap | None]:
         """Return the servers' replies, and their gap if it concerns only some sites."""
-        placement = self.members.placement
+        placement, key = self.members.placement, request.run_id_prefix
         group_pairs = [placement.get_groups(key)] if key else placement.distinct_groups
         groups = {frozenset.union(*pair) & placement.live_servers for pair in group_pairs}
         names = frozenset.union(*groups)
@@ -353,12 +399,12 @@ class QuorumClient(ServerPool):
         def query_servers(
             servers: Collection[str], *, needs_sites: bool, omits_overdue: bool = False
         ) -> ListGap | None:
-            request = api.ListRuns(count, include_unfinished, needs_sites=needs_sites, run_id_prefix=key or "")
             for server, run_list in self.post_in_turn(
-                [(server, request) for server in sorted(servers)],
+                [(server, replace(request, needs_sites=needs_sites)) for server in sorted(servers)],
                 api.RunList,
                 errors,
                 is_sufficient=lambda: omits_overdue and bool(run_lists),
+                wait_seconds=_estimate_list_seconds(request),
                 first_count=len(servers),
                 tolerated_errors=(FedmatchError,),
             ):
@@ -368,7 +414,7 @@ class QuorumClient(ServerPool):
                     return ListGap(api.describe_other_servers(other_servers))
             # A server that has not learned of the change yet lists and catches up by the earlier placement.
             current = {name: r for name, r in run_lists.items() if r.servers in (frozenset(), placement.servers)}
-            return find_list_gap(current, groups)
+            return merge_gaps(find_list_gap(current, groups), find_policy_gap(run_lists, placement))
 
         avoided_servers = frozenset(filter(self.is_avoided, names))
         gap = query_servers(names - avoided_servers, needs_sites=bool(avoided_servers), omits_overdue=True)
@@ -383,11 +429,26 @@ class QuorumClient(ServerPool):
         error = combine_errors([UnavailableError(gap.message), *errors])
         if not isinstance(error, UnavailableError):
             raise error
-        raise IncompleteListError(str(error), merge_run_lists(run_lists, placement, count, include_unfinished))
+        policy_gap = find_policy_gap(run_lists, placement)
+        hidden_sites = (policy_gap and policy_gap.sites) or frozenset()
+        statuses = merge_run_lists(run_lists, placement, request.count, request.include_unfinished, hidden_sites)
+        raise IncompleteListError(str(error), statuses)
+
+
+def _estimate_list_seconds(request: api.ListRuns) -> float:
+    """Return the time that a server gets for the statuses, on top of the timeout of any request."""
+    if request.run_id_prefix or request.name:
+        return 0.0
+    count = api.MAX_LIST_COUNT if request.include_unfinished else request.count
+    return count // _MIN_STATUSES_PER_SECOND
 
 
 def _list_acknowledging_nodes(replies: Mapping[str, api.StatusReply]) -> set[str]:
     return {name for reply in replies.values() for name in reply.acknowledging_nodes}
+
+
+def _list_unconfirmed_sites(replies: Mapping[str, api.StatusReply]) -> set[str]:
+    return set.intersection(*(set(reply.unconfirmed_catalogs) for reply in replies.values()))
 
 
 def _has_both_sites(replies: Mapping[str, api.StatusReply]) -> bool:
@@ -397,6 +458,6 @@ def _has_both_sites(replies: Mapping[str, api.StatusReply]) -> bool:
 def select_newest_site(views: Iterable[api.SiteInfo]) -> api.SiteInfo:
     """Only some servers hold a withdrawal that a stopped site has published, so those of all `views` apply."""
     views = list(views)
-    newest = max(views, key=lambda site: (site.is_connected, site.catalog_version))
+    newest = max(views, key=lambda site: (site.is_connected, site.catalog_version, site.is_catalog_outdated))
     withdrawn = frozenset[str]().union(*(site.withdrawn_digests for site in views))
     return replace(newest, datasets=tuple(info for info in newest.datasets if info.digest not in withdrawn))

@@ -37,7 +37,7 @@ from fedmatch.replication.ledger_format import (
     verify_database,
     verify_write_version,
 )
-from fedmatch.replication.listings import Datasets, select_newest_run_ids, update_listing
+from fedmatch.replication.listings import Datasets, select_newest_runs, update_listing
 from fedmatch.storage.continuity import invalidate_ctime_marker
 from fedmatch.storage.files import create_directory, inherit_owner, sync_path
 from fedmatch.storage.mounts import check_local_directory
@@ -56,8 +56,8 @@ _SITE_CHANGES = (
 )
 _PAGE_ROW_COUNT = 4000
 """Bounds the time for which a page holds the lock if few of the rows are selected."""
-_PAGE_BYTES = 16 << 20
-"""The size of a page of typed records. The record of an atlas can take several megabytes."""
+_PAGE_BYTES = 2 << 20
+"""A page ends with the record that exceeds this. A record with many notices, or of an atlas, can take megabytes."""
 _RETRY_SECONDS = 0.5
 _DATABASE_ERRORS = sqlite3.Error, OSError, UnicodeDecodeError, CorruptionError
 _Result = TypeVar("_Result")
@@ -204,10 +204,15 @@ class Ledger:
         with self._open_transaction() as database:
             return [record for run_id in run_ids if (record := _select_record(database, run_id))]
 
-    def list_newest_run_ids(self, researcher: str, datasets: Datasets, count: int, prefix: str = "") -> list[str]:
-        """Return the runs of `researcher` and those between two of `datasets`, unless removed, newest first."""
+    def list_newest_run_ids(
+        self, researcher: str, datasets: Datasets, count: int, prefix: str = "", name: str = ""
+    ) -> dict[str, float]:
+        """Return the runs of `researcher` and those between two of `datasets`, unless removed, newest first.
+
+        The values are the sort times. The id's `prefix` and the run's `name` select runs before `count` applies.
+        """
         with self._open_transaction() as database:
-            return select_newest_run_ids(database, researcher, datasets, count, prefix)
+            return select_newest_runs(database, researcher, datasets, count, prefix, name)
 
     def read_max_sort_time(self) -> float:
         query = "SELECT coalesce(max(submitted_at), 0) FROM listings"
@@ -262,6 +267,7 @@ class Ledger:
                             byte_count += len(msgspec.msgpack.encode(record))
                     elif is_selected(run_id):
                         runs += _select_records(database, "sequence = ?", sequence)
+                        byte_count += len(msgspec.msgpack.encode(runs[-1]))
                     if len(runs) + len(others) == PAGE_RECORD_COUNT or byte_count > _PAGE_BYTES:
                         break
                 is_last = rows.fetchone() is None

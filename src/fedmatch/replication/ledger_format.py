@@ -75,6 +75,22 @@ MIGRATIONS = (
     INSERT INTO totals
         SELECT coalesce(max(sequence), 0), coalesce(max(sequence) + sum(sequence + checksum), 0) FROM runs;
     """,
+    # The keys now cover the datasets' names. `migrate_database` fills the table.
+    """
+    DROP TABLE listings;
+    CREATE TABLE listings (
+        run_id TEXT NOT NULL,
+        submitted_at REAL NOT NULL,
+        researcher TEXT NOT NULL,
+        protein_key INTEGER NOT NULL,
+        rna_key INTEGER NOT NULL,
+        name TEXT
+    );
+    CREATE INDEX listings_by_researcher ON listings (researcher, submitted_at, run_id);
+    CREATE INDEX listings_by_datasets ON listings (protein_key, rna_key, submitted_at, run_id);
+    CREATE INDEX listings_by_run_id ON listings (run_id);
+    CREATE INDEX listings_by_name ON listings (name, submitted_at) WHERE name IS NOT NULL;
+    """,
 )
 """Script i turns format version i into i + 1. Append a script to change the tables; a new ledger runs them all."""
 
@@ -119,7 +135,7 @@ def read_format_version(database: sqlite3.Connection) -> int:
     """Return the format version, which is 0 for a new database. Raise `InputError` if a later release wrote it."""
     (version,) = database.execute("PRAGMA user_version").fetchone()
     # The next version is always taken for a later release's, because a refusal, unlike a quarantine, changes nothing.
-    is_unexpected = version == 0 or version > FORMAT_VERSION + 1
+    is_unexpected = version not in (FORMAT_VERSION, FORMAT_VERSION + 1)
     if not 0 <= version <= _MAX_FORMAT_VERSION or (is_unexpected and _has_current_content(database)):
         raise CorruptionError(f"the database header has the format version {version}")
     if version > FORMAT_VERSION:
@@ -136,7 +152,7 @@ def migrate_database(database: sqlite3.Connection, version: int) -> None:
     with database:
         database.executescript(f"BEGIN IMMEDIATE; {scripts} PRAGMA user_version = {FORMAT_VERSION};")
         database.execute("DELETE FROM settings WHERE name = ?", (VERSION_SETTING,))
-        for row in database.execute("SELECT checksum, record FROM runs") if version < 3 else ():
+        for row in database.execute("SELECT checksum, record FROM runs") if version < 5 else ():
             update_listing(database, None, decode_record(*row))
         _move_withdrawals(database)
 

@@ -1,12 +1,14 @@
 """Which runs the servers' lists may lack: the rule for a status, applied to every pair of known sites."""
 
+import math
 from collections.abc import Collection, Iterable, Mapping, Set
 from typing import NamedTuple
 
 from fedmatch.errors import UnavailableError
-from fedmatch.protocol.api import RunList, RunStatus
-from fedmatch.protocol.placement import Group
-from fedmatch.replication.quorum import intersects_majorities
+from fedmatch.protocol.api import RunList, RunStatus, describe_outdated_catalog
+from fedmatch.protocol.placement import Group, Placement
+from fedmatch.replication.quorum import describe_missing_pulls, intersects_majorities
+from fedmatch.replication.replies import get_sites, select_newest_views
 
 
 class ListGap(NamedTuple):
@@ -22,9 +24,12 @@ class ListGap(NamedTuple):
 class ListedRuns(list[RunStatus]):
     """The statuses of runs, newest first. Runs with one of `unknown_sites` can be missing, and `gap` says why."""
 
-    def __init__(self, statuses: Iterable[RunStatus] = (), gap: ListGap | None = None) -> None:
+    def __init__(
+        self, statuses: Iterable[RunStatus] = (), gap: ListGap | None = None, cutoff_time: float = -math.inf
+    ) -> None:
         super().__init__(statuses)
-        self.gap = gap
+        self.gap, self.cutoff_time = gap, cutoff_time
+        """The sort time up to which a limit has omitted runs, or -inf if it has omitted none."""
 
     @property
     def unknown_sites(self) -> frozenset[str]:
@@ -61,6 +66,43 @@ def find_list_gap(run_lists: Mapping[str, RunList], groups: Iterable[Group]) -> 
     has_known_pair = len(sites - unknown_sites) > 1
     reason = _describe_unknown_sites(unknown_sites, absent_servers)
     return ListGap(reason, frozenset(unknown_sites) if has_known_pair else None)
+
+
+def find_policy_gap(run_lists: Mapping[str, RunList], placement: Placement) -> ListGap | None:
+    """Return the sites of other researchers' runs whose policy may have changed without the replying servers.
+
+    An edit can reach a single server, so only the site itself, or all the servers of a run, rule that out.
+    """
+    replies = run_lists.values()
+    outdated_sites = {site for site, view in select_newest_views(run_lists).items() if view.is_outdated}
+    sites, absent_servers = set[str](), set[str]()
+    for reply in replies:
+        for status in (status for status in reply.statuses if status.run_id in reply.dataset_keys):
+            absent = placement.get_holders(status.run_id) - run_lists.keys()
+            sites.update(site for site in get_sites(status) if absent or site in outdated_sites)
+            absent_servers |= absent
+    if not (sites := sites.difference(*(reply.replying_sites for reply in replies))):
+        return None
+    if outdated := sites & outdated_sites:
+        return ListGap(describe_outdated_catalog(min(outdated)), frozenset(sites))
+    return ListGap(describe_unconfirmed_policies(sites, absent_servers), frozenset(sites))
+
+
+def describe_unconfirmed_policies(sites: Iterable[str], servers: Iterable[str]) -> str:
+    return (
+        f"these sites have not confirmed their policies: {', '.join(sorted(sites))}; "
+        f"{', '.join(sorted(servers))} may know of an edit; {describe_missing_pulls({})}"
+    )
+
+
+def merge_gaps(gap: ListGap | None, other: ListGap | None) -> ListGap | None:
+    if gap is None or other is None:
+        return gap or other
+    if not (gap.sites and other.sites):
+        return other if gap.sites else gap
+    if other.sites <= gap.sites:
+        return gap
+    return ListGap(f"{gap.reason}; {other.reason}", gap.sites | other.sites)
 
 
 def _describe_missing_replies(replies: Collection[RunList], sites: Set[str], servers: Group) -> str | None:

@@ -1,5 +1,6 @@
 """Merges the replies of several servers into the answer that a client returns."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Set
 
@@ -82,10 +83,14 @@ def omit_last_round(replies: Mapping[str, StatusReply]) -> dict[str, StatusReply
     return {server: reply for server, reply in replies.items() if get_status_progress(reply) == previous}
 
 
+def select_newest_views(run_lists: Mapping[str, RunList]) -> dict[str, CatalogView]:
+    views = (item for run_list in run_lists.values() for item in run_list.catalogs.items())
+    return dict(sorted(views, key=lambda item: (item[1].version, item[1].is_outdated)))
+
+
 def _list_hidden_run_ids(run_lists: Mapping[str, RunList]) -> set[str]:
     """Return the runs that a server has listed only because it has missed an edit of a site's policy."""
-    views = (item for run_list in run_lists.values() for item in run_list.catalogs.items())
-    newest: dict[str, CatalogView] = dict(sorted(views, key=lambda item: item[1].version))
+    newest = select_newest_views(run_lists)
     return {
         status.run_id
         for run_list in run_lists.values()
@@ -133,7 +138,18 @@ def merge_run_lists(
                 copies[status.run_id][server] = status
     sort_times = _merge_sort_times(run_lists)
     statuses = sorted(map(merge_statuses, copies.values()), key=lambda status: -sort_times[status.run_id])
+    return limit_runs(statuses, count, include_unfinished)
+
+
+def limit_runs(statuses: list[RunStatus], count: int, include_unfinished: bool) -> list[RunStatus]:
     return statuses[:count] + [status for status in statuses[count:] if include_unfinished and not status.is_terminal]
+
+
+def _get_cutoff_time(run_list: RunList, requested_count: int) -> float:
+    if run_list.cutoff_time is not None:
+        return run_list.cutoff_time
+    is_full = len(run_list.statuses) >= requested_count
+    return run_list.get_sort_time(run_list.statuses[requested_count - 1]) if is_full else -math.inf
 
 
 def has_newest_runs(
@@ -143,17 +159,21 @@ def has_newest_runs(
 
     That happens if the merge drops a run which a server has listed, because it was removed meanwhile.
     """
-    truncated = (run_list for run_list in run_lists.values() if len(run_list.statuses) >= requested_count)
-    cutoff_times = [run_list.get_sort_time(run_list.statuses[requested_count - 1]) for run_list in truncated]
+    times = (_get_cutoff_time(run_list, requested_count) for run_list in run_lists.values())
+    cutoff_times = [time for time in times if time > -math.inf]
     return not cutoff_times or (
         len(merged) >= count and _merge_sort_times(run_lists)[merged[count - 1].run_id] >= max(cutoff_times)
     )
 
 
-def _get_copy_sites(run_list: RunList, status: RunStatus) -> Iterable[str]:
-    if run_list.copy_sites is None:  # A server has had its copy from a site, unless it has made the last commit.
-        return () if status.run_id in run_list.uncertain_run_ids else [status.protein_site]
-    return run_list.copy_sites.get(status.run_id, get_sites(status))
+def find_cutoff_time(
+    merged: list[RunStatus], count: int, run_lists: Mapping[str, RunList], requested_count: int
+) -> float:
+    """Return the sort time up to which the servers or the merge have omitted runs, or -inf."""
+    times = [_get_cutoff_time(run_list, requested_count) for run_list in run_lists.values()]
+    if count <= len(merged) and count < len(sort_times := _merge_sort_times(run_lists)):
+        times.append(sort_times[merged[count - 1].run_id])
+    return max(times, default=-math.inf)
 
 
 def list_unreplicated_run_ids(
@@ -163,7 +183,7 @@ def list_unreplicated_run_ids(
     copies = defaultdict[str, dict[str, tuple[RunStatus, Iterable[str]]]](dict)
     for server, run_list in run_lists.items():
         for status in run_list.statuses:
-            copies[status.run_id][server] = status, _get_copy_sites(run_list, status)
+            copies[status.run_id][server] = status, run_list.copy_sites.get(status.run_id, get_sites(status))
     return {
         status.run_id
         for status in merged

@@ -14,6 +14,8 @@ _MAX_DRIVER_COUNT = 48
 _BLOCKED_SECONDS = 2.0
 """If a full site or server has started no run for this long, slow runs hold its capacity."""
 _MAX_BLOCKED_DRIVER_COUNT = 4 * _MAX_DRIVER_COUNT
+_MAX_ENDING_PAIR_COUNT, _MAX_ENDING_COUNT = 256, 1024
+"""A withdrawal or a cancelled atlas stops thousands of runs at once. These bound their drivers, and a pass's work."""
 
 
 class Admission:
@@ -30,6 +32,9 @@ class Admission:
 
     def add_run(self, run: ActiveRun) -> None:
         """The run's rank follows those of its researcher's other runs. A researcher's first run waits for no other."""
+        if run.record.is_stopped:  # It sends no arrays, and so needs no rank.
+            self.count_run(run.record.request, 1)
+            return
         request, ranks = run.record.request, self._ranks.values()
         first_rank = min((rank for _, rank in ranks), default=0)
         run.rank = max((rank + 1 for researcher, rank in ranks if researcher == request.researcher), default=first_rank)
@@ -37,7 +42,7 @@ class Admission:
         self.count_run(request, 1)
 
     def remove_run(self, run: ActiveRun) -> None:
-        del self._ranks[run.record.run_id]
+        self._ranks.pop(run.record.run_id, None)
         self.count_run(run.record.request, -1)
 
     def count_run(self, request: RunRequest, change: int) -> None:
@@ -75,6 +80,11 @@ class Admission:
                 return f"site {site}"
         is_full = self.driver_count >= max_driver_count + reserve and not self._may_exceed_limit(request, None)
         return f"server {self._server}" if is_full else None
+
+    def may_end_run(self, request: RunRequest) -> bool:
+        """Return whether a stopped run may get a driver, which needs no capacity for rounds."""
+        is_pair_full = self._counts[request.sites] >= _MAX_ENDING_PAIR_COUNT
+        return not is_pair_full and (self.driver_count < _MAX_ENDING_COUNT or not self._counts[request.sites])
 
     def _may_exceed_limit(self, request: RunRequest, site: str | None) -> bool:
         """A pair of sites without a driven run does not wait for the slow runs of other pairs."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 
 import msgspec
 from aiohttp import web
@@ -22,6 +23,8 @@ from fedmatch.transport.endpoints import get_request_identity, read_body
 
 _REQUESTS_PER_ITERATION = 16
 """Further requests wait for the next iteration of the event loop, so that heartbeats and rounds pass in between."""
+_RELEASE_POLL_SECONDS = 45.0
+"""With the wait at the `ReleaseGate`, this is below a client's timeout."""
 _DECODER = msgspec.msgpack.Decoder(api.Request)
 
 
@@ -43,7 +46,9 @@ class ResearcherApi:
 
         async def create_reply() -> api.Reply:
             try:
-                return await self._dispatch_request(researcher.name, _DECODER.decode(body))
+                return await self._dispatch_request(
+                    researcher.name, _DECODER.decode(body), lambda: request.transport is None
+                )
             except LedgerError as error:
                 raise UnavailableError(f"server {self._scheduler.name}: {error}") from error
 
@@ -56,7 +61,9 @@ class ResearcherApi:
             return web.Response(status=api.UNCONFIRMED_ABSENCE_STATUS_CODE, text=text)
         return response
 
-    async def _dispatch_request(self, researcher: str, request: api.Request) -> api.Reply:
+    async def _dispatch_request(
+        self, researcher: str, request: api.Request, is_abandoned: Callable[[], bool]
+    ) -> api.Reply:
         deadline = time.monotonic() + SITE_REPLY_SECONDS
         match request:
             case api.SubmitRun():
@@ -67,7 +74,12 @@ class ResearcherApi:
                 return await self.writer.cancel_without_sites(researcher, request, deadline)
             case api.RequestRelease():
                 async with self._release_gate.admit_request(researcher):
-                    return await self.writer.request_release(researcher, request.signed_release)
+                    return await self.writer.request_release(
+                        researcher,
+                        request.signed_release,
+                        is_repeated=request.pending_server == self._scheduler.name,
+                        timeout_seconds=_RELEASE_POLL_SECONDS,
+                    )
             case api.ResumeRun():
                 return await self.reader.resume_run(researcher, request.run_id, deadline)
             case api.GetStatus():
@@ -75,7 +87,7 @@ class ResearcherApi:
             case api.GetRecord():
                 return await self.reader.find_listed_record(researcher, request.run_id)
             case api.ListRuns():
-                return await self._lists.list_runs(researcher, request)
+                return await self._lists.list_runs(researcher, request, is_abandoned)
             case api.GetSites():
                 return await self._lists.find_sites(researcher, request.names)
             case api.GetOverview():

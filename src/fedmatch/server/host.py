@@ -17,7 +17,7 @@ from fedmatch.protocol.spec import PARTNER_SIDES, Side
 from fedmatch.replication.progress import Progress
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.server.runs import ActiveRun, RunTable, SiteReply
-from fedmatch.transport.connection import Connection, RemoteError
+from fedmatch.transport.connection import Connection, MessageTooLargeError, RemoteError
 
 _SITE_BYTES = Counter("fedmatch_site_array_bytes", "Bytes of score blocks and summaries received from sites.")
 
@@ -129,6 +129,9 @@ class DriverHost:
                 case messages.StepOutput(arrays=arrays) | messages.Accepted(next_output=messages.StepOutput(_, arrays)):
                     self._run.is_computing = True
                     _SITE_BYTES.inc(len(arrays))
+        except MessageTooLargeError as error:
+            self._run.is_open_blocking = True  # The reply to a blocking `Open` has no arrays, so the run can fail.
+            return messages.Rejected("failed", messages.describe_oversized_round(error))
         except RemoteError as error:
             return messages.Rejected("unavailable", f"internal error {error.type_name}; see the site's log")
         except SignatureError as error:

@@ -1,8 +1,9 @@
 """Lists of runs, sites and shards."""
 
 import asyncio
+import math
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
@@ -10,12 +11,12 @@ from fedmatch.errors import NotFoundError, UnavailableError
 from fedmatch.protocol import api, messages
 from fedmatch.protocol.records import OutcomeStage, RunRecord
 from fedmatch.protocol.spec import SIDES
+from fedmatch.replication.listings import get_dataset_key
 from fedmatch.server.reads import RunReader
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.status import get_run_status
 from fedmatch.server.visibility import (
     create_catalog_view,
-    get_dataset_key,
     group_visible_datasets,
     is_status_visible,
     list_visible_datasets,
@@ -31,7 +32,7 @@ class ListReader:
         self._catch_up, self._members = scheduler.sites.catch_up, scheduler.members
         self._reader, self._list_pages = reader, asyncio.Lock()
 
-    async def list_runs(self, researcher: str, request: api.ListRuns) -> api.RunList:
+    async def list_runs(self, researcher: str, request: api.ListRuns, is_abandoned: Callable[[], bool]) -> api.RunList:
         deadline = time.monotonic() + CATCH_UP_SECONDS
         await wait_until(self._sites.is_wait_over)
         timeout_seconds, epoch = max(deadline - time.monotonic(), PULL_SECONDS), self._catch_up.epoch
@@ -43,9 +44,9 @@ class ListReader:
         covered_partners = self._list_covered_partners(pages, pulled_sites, pulls) if pages else {}
         retired_sites = self._catch_up.retired_sites.difference(self._sites.links)
         transitive_sites = self._select_transitive_sites(pulled_sites)
-        run_list = await self._list_statuses(researcher, request)
-        is_truncated = len(run_list.statuses) >= request.count and not request.include_unfinished
-        ledger, min_time = self._runs.ledger, run_list.get_sort_time(run_list.statuses[-1]) if is_truncated else 0.0
+        replying_sites = frozenset(filter(self._sites.has_current_catalog, pulls))
+        run_list = await self._list_statuses(researcher, request, is_abandoned)
+        ledger, min_time = self._runs.ledger, 0.0 if request.include_unfinished else run_list.cutoff_time or 0.0
         removed_run_ids = await self._runs.worker.call(ledger.list_removed_run_ids, min_time, api.MAX_LIST_COUNT)
         unlisted_sites = [
             site
@@ -64,7 +65,7 @@ class ListReader:
             covered_partners=covered_partners,
             servers=placement.servers if self._members.list_configured_servers() else frozenset(),
             catalogs={site: create_catalog_view(catalog, researcher) for site, catalog in self._sites.catalogs.items()},
-            replying_sites=frozenset(pulls),
+            replying_sites=replying_sites,
             unlisted_sites=frozenset(unlisted_sites),
         )
 
@@ -95,7 +96,9 @@ class ListReader:
         absent = self._select_transitive_sites(sites.difference(pages, uncertain))
         return {site: absent.intersection(page.partners or ()) for site, page in pages.items()}
 
-    async def _list_statuses(self, researcher: str, request: api.ListRuns) -> api.RunList:
+    async def _list_statuses(
+        self, researcher: str, request: api.ListRuns, is_abandoned: Callable[[], bool]
+    ) -> api.RunList:
         """Return a list with the fields that describe single runs.
 
         The records are read in pages, so that a long list delays neither commits nor heartbeats.
@@ -108,13 +111,19 @@ class ListReader:
         if len(self._members.placement.servers) > 1 and (fault := self._runs.describe_ledger_fault()):
             raise UnavailableError(fault)  # The other servers know of newer runs.
         async with self._list_pages:
-            run_ids = await self._list_held_run_ids(researcher, request.count, request.run_id_prefix)
-        if request.include_unfinished:
-            unfinished = (run_id for run_id, run in self._runs.active.items() if not run.record.is_settled)
+            run_ids, cutoff_time = await self._list_held_run_ids(researcher, request)
+        if request.include_unfinished and cutoff_time > -math.inf:
+            unfinished = (
+                run_id
+                for run_id, run in self._runs.active.items()
+                if not run.record.is_settled and run_id.startswith(request.run_id_prefix)
+            )
             run_ids = list(dict.fromkeys((*run_ids, *unfinished)))
-        run_list, incomplete_copies = api.RunList([]), dict[str, frozenset[str]]()
+        run_list = api.RunList([], cutoff_time=cutoff_time)
         for start in range(0, len(run_ids), _LIST_PAGE_COUNT):
             async with self._list_pages:
+                if is_abandoned():
+                    raise UnavailableError("the client has closed its connection")
                 page = run_ids[start : start + _LIST_PAGE_COUNT]
                 records = await self._runs.worker.call(self._runs.ledger.read_records, page)
                 records = [self._runs.omit_own_commit(record) for record in filter(is_visible, records)]
@@ -127,23 +136,29 @@ class ListReader:
                     if record.sort_time != record.submitted_at:
                         run_list.sort_times[record.run_id] = record.sort_time
                     if len(copy_sites[record.run_id]) < len(record.request.sites):
-                        incomplete_copies[record.run_id] = copy_sites[record.run_id]
+                        run_list.copy_sites[record.run_id] = copy_sites[record.run_id]
         run_list.statuses.sort(key=run_list.get_sort_time, reverse=True)
-        return replace(run_list, copy_sites=incomplete_copies, uncertain_run_ids=set(incomplete_copies))
+        return run_list
 
-    async def _list_held_run_ids(self, researcher: str, count: int, prefix: str) -> list[str]:
-        """After a change of servers, the ledger also has runs that this server no longer holds."""
-        runs, scanned_count = self._runs, count
+    async def _list_held_run_ids(self, researcher: str, request: api.ListRuns) -> tuple[list[str], float]:
+        """Return the ids of the newest visible runs, and `RunList.cutoff_time`.
+
+        After a change of servers, the ledger also has runs that this server no longer holds.
+        """
+        runs, count, scanned_count = self._runs, request.count, request.count + 1
         datasets = group_visible_datasets(self._sites.received_catalogs, researcher)
+        filters = request.run_id_prefix, request.name or ""
         while self._scheduler.name in self._members.placement.all_servers:
-            scanned = await runs.worker.call(
-                runs.ledger.list_newest_run_ids, researcher, datasets, scanned_count, prefix
+            times = await runs.worker.call(
+                runs.ledger.list_newest_run_ids, researcher, datasets, scanned_count, *filters
             )
-            run_ids = list(filter(self._members.is_holder, scanned))
-            if len(run_ids) >= count or len(scanned) < scanned_count:
-                return run_ids[:count]
+            run_ids = list(filter(self._members.is_holder, times))
+            if len(run_ids) > count:
+                return run_ids[:count], times[run_ids[count - 1]]
+            if len(times) < scanned_count:
+                return run_ids, -math.inf
             scanned_count *= 4
-        return []
+        return [], -math.inf
 
     async def find_sites(self, researcher: str, names: tuple[str, ...]) -> list[api.SiteInfo]:
         await wait_until(lambda: all(map(self._sites.get_status, names)) or self._sites.is_wait_over())
@@ -153,7 +168,7 @@ class ListReader:
                 known_sites = sorted(self._sites.catalogs)
                 examples = ", ".join(known_sites[:20]) + (", ..." if len(known_sites) > 20 else "")
                 raise NotFoundError(f"site {name} has not connected to this server; it knows: {examples or 'none'}")
-        current_sites = {name for name in replying_sites if (link := self._sites.links.get(name)) and link.has_catalog}
+        current_sites = set(filter(self._sites.has_current_catalog, replying_sites))
         return [replace(self._get_site(researcher, name), is_connected=name in current_sites) for name in names]
 
     def _get_site(self, researcher: str, name: str) -> api.SiteInfo:
@@ -161,7 +176,7 @@ class ListReader:
         datasets, status = list_visible_datasets(catalog, researcher), self._sites.get_status(name)
         withdrawn = frozenset(info.digest for info in datasets if (name, info.digest) in self._sites.withdrawn_datasets)
         datasets = tuple(info for info in datasets if info.digest not in withdrawn)
-        reason = self._sites.describe_catch_up(name)
+        reason = api.describe_outdated_catalog(name) if catalog.is_outdated else self._sites.describe_catch_up(name)
         has_retired = bool(withdrawn) or any(catalog.is_listed(researcher, item) for item in catalog.retired_digests)
         is_listed = catalog.is_listed(researcher)
         worker_counts, epoch = (status.worker_counts, status.epoch) if status else ((0, 0), "")
@@ -176,6 +191,7 @@ class ListReader:
             worker_counts,
             epoch,
             withdrawn,
+            catalog.is_outdated,
         )
 
     def get_overview(self, researcher: str) -> api.Overview:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from contextlib import suppress
 
 from msgspec.structs import asdict
@@ -42,19 +42,25 @@ class RunReader:
             own_state = self._exchanger.get_own_state(record)
             await _wait_for_progress(run, request)
             record, exchange = run.record, await self._exchanger.reuse_replies(run, own_state, deadline)
-        return await self.get_status(exchange or await self.read_record(record, deadline))
+        return await self._get_visible_status(researcher, exchange or await self.read_record(record, deadline))
 
     async def resume_run(self, researcher: str, run_id: str, deadline: float) -> api.StatusReply:
         record = await self.find_record(researcher, run_id)
         if run := self._runs.active.get(run_id):
             run.retry_time, run.failure_count = 0.0, 0
-        return await self.get_status(await self.read_record(record, deadline))
+        return await self._get_visible_status(researcher, await self.read_record(record, deadline))
+
+    async def _get_visible_status(self, researcher: str, exchange: Exchange) -> api.StatusReply:
+        """A catalog may have arrived during the wait or before a site's reply."""
+        status = await self.get_status(exchange)
+        self._check_visible(researcher, exchange.record)
+        return status
 
     async def find_listed_record(self, researcher: str, run_id: str) -> RunRecord:
         """Return the record with its reports, which the run's own researcher also sees only while they are listed."""
         record = await self.find_record(researcher, run_id)
         if record.commits:
-            self._check_listed(researcher, record)
+            self._check_listed(researcher, record, record.request.sites)
         return record
 
     async def read_site_record(self, site: str, request: api.GetRecord) -> RunRecord:
@@ -88,16 +94,19 @@ class RunReader:
                     f"run {run_id} is unknown; these sites have not reported their runs: {names}"
                 )
             raise NotFoundError(f"run {run_id} is unknown")
-        if researcher != record.request.researcher:
-            if not self._sites.received_catalogs.keys() >= set(record.request.sites):
-                raise UnavailableError(f"a site of run {run_id} has not sent its catalog to this server")
-            self._check_listed(researcher, record)
+        self._check_visible(researcher, record)
         return record
 
-    def _check_listed(self, researcher: str, record: RunRecord) -> None:
+    def _check_visible(self, researcher: str, record: RunRecord) -> None:
+        if researcher != record.request.researcher:
+            self._check_listed(researcher, record, self._sites.received_catalogs)
+
+    def _check_listed(self, researcher: str, record: RunRecord, trusted_sites: Container[str]) -> None:
         for name in record.request.sites:
-            if (status := self._sites.get_status(name)) and status.is_catalog_outdated:
-                raise UnavailableError(f"site {name} cannot publish its policy, because its audit log is not writable")
+            if (catalog := self._sites.catalogs.get(name)) and catalog.is_outdated:
+                raise UnavailableError(api.describe_outdated_catalog(name))
+            if name not in trusted_sites:
+                raise UnavailableError(f"a site of run {record.run_id} has not sent its catalog to this server")
         if site := find_hiding_site(self._sites.catalogs, researcher, record.request):
             name = f"site {site}" if researcher == record.request.researcher else "one of its sites"
             raise PolicyError(f"run {record.run_id} is hidden: the policy of {name} does not list {researcher} for it")
@@ -146,5 +155,9 @@ class RunReader:
             holders=self._members.placement.get_holders(record.run_id),
             epoch=exchange.epoch,
             has_unreported_commit=record is not exchange.record,
-            site_notice=record.notice_text,
+            unconfirmed_catalogs={
+                site: self._sites.catalogs[site].version if site in self._sites.catalogs else 0
+                for site in record.request.sites
+                if not (site in nodes and self._sites.has_current_catalog(site))
+            },
         )

@@ -59,12 +59,14 @@ class ActiveRun:
     """The time since which a site has been stalled during the current attempt."""
     stall_count: int = 0
     decline_end: float = 0.0
-    """The time until which this server asks the others to drive the run, because its own shards have failed."""
+    """The time until which this server asks the others to drive the run, because it or its shards have failed it."""
     decline_count: int = 0
     has_missed_quorum: bool = False
     """Whether attempts have failed for lack of a read quorum, which a server at level 2 may have."""
     own_round_count: int | None = None
     """The length of the commits after the last one that this process has made, until a site is known to hold it."""
+    has_own_cancellation: bool = False
+    """Whether this process has stored the cancellation from a client, and no site is known to hold it yet."""
     outcome_replies: dict[str, SiteReply] = field(default_factory=dict)
     """Each site's last reply to the driver while that settled the outcome."""
     queue_time: float = field(init=False)
@@ -118,10 +120,19 @@ class RunTable:
         self.site_copies.add_copy(site, run_id, progress)
         if (run := self.active.get(run_id)) and progress.round_count >= (run.own_round_count or 0):
             run.own_round_count = None
+        if run and progress.is_cancel_requested:
+            run.has_own_cancellation = False
+
+    def note_own_cancellation(self, run_id: str) -> None:
+        """Call it before the write of a cancellation that has come from a client."""
+        if (run := self.active.get(run_id)) and run.record.cancellation is None:
+            run.has_own_cancellation = True
 
     def omit_own_commit(self, record: RunRecord) -> RunRecord:
-        """Return `record` without a last commit that no status has shown, and that has yet to reach a site."""
+        """Return `record` without a last commit or a cancellation that no status has shown, and no site may hold."""
         run = self.active.get(record.run_id)
+        if run and run.has_own_cancellation and record.cancellation and record.outcome is None:
+            record = replace(record, cancellation=None)
         if run and run.own_round_count == len(record.commits) and record.outcome_stage < OutcomeStage.COPIED:
             return replace(record, commits=record.commits[:-1])
         return record

@@ -128,6 +128,8 @@ class Scheduler:
         is_stalled = is_owner and self.sites.is_stalled(record)
         if run.driver is not None:
             is_interrupted = record.is_stopped and record.outcome is None and record.run_id not in self._stopped_run_ids
+            if is_needed and not is_owner and not run.driver.cancelling() and self.sites.is_avoided(record):
+                _decline_run(run)  # Taking it back after the recovery would discard another round.
             if not is_owner or is_interrupted or self._has_stalled_too_long(run, is_stalled):
                 run.driver.cancel()
         elif not is_needed:
@@ -149,9 +151,13 @@ class Scheduler:
         queue_lengths = Counter[str]()
         for run in self._admission.sort_runs(runs):
             request = run.record.request
+            if run.record.is_stopped:
+                if self._admission.may_end_run(request):
+                    self._start_driver(run)
+                continue
             max_open_runs = {site: s.max_open_runs for site in request.sites if (s := self.sites.get_status(site))}
             limit = self._admission.find_limit(request, len(self.shards.shards), max_open_runs)
-            if limit is None or run.record.is_stopped:
+            if limit is None:
                 self._start_driver(run)
             else:
                 queue_lengths[limit] += 1
@@ -188,6 +194,12 @@ class Scheduler:
             _plan_retry(run, driver.exception(), self.name)
 
 
+def _decline_run(run: ActiveRun) -> None:
+    """Leave the run to the other servers, each time for longer, so that a round of any duration can finish there."""
+    run.decline_count += 1
+    run.decline_end = time.monotonic() + _MAX_SHARD_RETRY_SECONDS * run.decline_count
+
+
 def _plan_retry(run: ActiveRun, error: BaseException | None, server: str) -> None:
     """Set the time of the next attempt, and pause the run unless the cause is transient."""
     max_seconds = _MAX_SITE_RETRY_SECONDS
@@ -207,7 +219,7 @@ def _plan_retry(run: ActiveRun, error: BaseException | None, server: str) -> Non
             run.pause = RejectionError("unavailable", reason, error.site if isinstance(error, RejectionError) else None)
             run.failure_count += 1
     if isinstance(error, SolveError):
-        max_seconds, run.decline_count = _MAX_SHARD_RETRY_SECONDS, run.decline_count + 1
-        run.decline_end = time.monotonic() + _MAX_SHARD_RETRY_SECONDS * run.decline_count
+        max_seconds = _MAX_SHARD_RETRY_SECONDS
+        _decline_run(run)
     delay_seconds = min(_MIN_RETRY_SECONDS * 2 ** min(run.failure_count, 16), max_seconds)
     run.retry_time = time.monotonic() + delay_seconds * random.uniform(0.7, 1.0)

@@ -19,6 +19,7 @@ from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.server.api import ResearcherApi
 from fedmatch.server.atlases.api import AtlasApi
 from fedmatch.server.atlases.relay import relay_for_site
+from fedmatch.server.connections import ResearcherConnections, get_connection_limit
 from fedmatch.server.members import Members
 from fedmatch.server.responses import create_response
 from fedmatch.server.scheduler import Scheduler
@@ -33,6 +34,7 @@ _LOGGER = logging.getLogger(__name__)
 _MIN_TLS_PROCESS_CORE_COUNT = 4
 """The process takes a third of the work off the event loop, but adds a quarter to the total."""
 _PLACED_PATHS = api.API_PATH, messages.WITHDRAWALS_PATH, messages.ATLAS_PARTS_PATH, ATLAS_PATH
+_RESEARCHER_PATHS = api.API_PATH, ATLAS_PATH
 _SITE_LINK = LinkOptions(messages.SiteToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 _SHARD_LINK = LinkOptions(messages.ShardToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 
@@ -97,13 +99,30 @@ async def serve_server(directory: Path) -> None:
             return web.Response(status=api.OTHER_REVOCATIONS_STATUS_CODE, body=body)
         return await handler(request)
 
+    @web.middleware
+    async def limit_connections(request: web.Request, handler: Handler) -> web.StreamResponse:
+        transport = request.transport
+        if transport is not None and request.path in _RESEARCHER_PATHS and transport not in connections:
+            sender = get_request_identity(request)
+            if sender.role == "researcher" and not connections.admit_connection(transport, sender.name):
+                response = web.Response(
+                    status=503,
+                    text=f"server {name} has its limit of {connections.max_count} connections of researchers; use "
+                    "fewer concurrent commands or threads",
+                )
+                response.force_close()
+                return response
+        return await handler(request)
+
+    uses_tls_process = (config.thread_count or count_cores()) >= _MIN_TLS_PROCESS_CORE_COUNT
+    connections = ResearcherConnections(get_connection_limit(uses_tls_process))
     researcher_api = ResearcherApi(scheduler, verifier)
     atlas_api = AtlasApi(scheduler, verifier)
     scheduler.sites.relay_release = partial(relay_for_site, scheduler.runs, researcher_api.writer)
     scheduler.sites.request_alignment = atlas_api.coordinator.handle_request
     scheduler.sites.read_atlas_parts = atlas_api.read_parts
     application = web.Application(
-        client_max_size=api.MAX_REQUEST_BYTES, middlewares=[check_revocations, check_membership]
+        client_max_size=api.MAX_REQUEST_BYTES, middlewares=[limit_connections, check_revocations, check_membership]
     )
     application.router.add_get(messages.SITE_PATH, accept_site)
     application.router.add_get(messages.SHARD_PATH, accept_shard)
@@ -116,7 +135,6 @@ async def serve_server(directory: Path) -> None:
     application.router.add_post(
         api.MEMBERSHIP_PATH, MembershipApi(directory, store, scheduler, verifier).handle_request
     )
-    uses_tls_process = (config.thread_count or count_cores()) >= _MIN_TLS_PROCESS_CORE_COUNT
     listener = await start_listener(
         directory, application, config.listen_host, config.listen_port, uses_tls_process=uses_tls_process
     )

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.transport.connection import Connection, RemoteError
+from fedmatch.transport.connection import Connection, MessageTooLargeError, RemoteError
 
 _LOGGER = logging.getLogger(__name__)
 _MAX_FAILURES = 3
@@ -271,6 +271,8 @@ class ShardPool:
                     name = attempts.pop(task).assignment.result().name
                     if isinstance(result := task.result(), messages.Solved):
                         return result
+                    if isinstance(result, MessageTooLargeError):
+                        raise RejectionError("failed", messages.describe_oversized_round(result))
                     failed_shards.add(name)
                     causes.append(f"shard {name}: {result}")
                     _LOGGER.warning("a solve failed on %s", causes[-1], extra={"run_id": message.position.run_id})
@@ -317,6 +319,8 @@ class ShardPool:
                 raise UnavailableError(f"expected Solved, got {type(reply).__name__}")
             lead.health.failure_count, lead.health.suspension_end = 0, 0.0
             return reply
+        except MessageTooLargeError as error:
+            return error
         except UnavailableError as error:
             seconds = time.monotonic() - start_time
             _suspend_shard(lead, seconds)

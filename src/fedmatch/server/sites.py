@@ -76,7 +76,9 @@ class SiteRegistry:
         self.catch_up = ServerCatchUp(server, members, config.sites, config.retired_sites or (), self._repeat_pulls)
         self.catch_up.seen_sites |= runs.ledger.list_sites().union(self.catalogs)
         self.received_catalogs = {
-            s: catalog for s, catalog in self.catalogs.items() if s in self.catch_up.retired_sites
+            s: catalog
+            for s, catalog in self.catalogs.items()
+            if s in self.catch_up.retired_sites and not catalog.is_outdated
         }
         """The catalogs without those that were only read from the ledger, and that may therefore predate an edit of a
         policy.
@@ -200,6 +202,11 @@ class SiteRegistry:
         declined += protein.slow_servers + rna.slow_servers
         drivers = self._members.placement.get_holders(record.run_id)
         return select_owner(record.run_id, drivers, protein.servers, rna.servers, declined, record.preferred_server)
+
+    def is_avoided(self, record: RunRecord) -> bool:
+        """Return whether a site of the run reports this server as slow or as not ready."""
+        statuses = filter(None, map(self.get_status, record.request.sites))
+        return any(self._server in s.slow_servers or not s.servers.get(self._server) for s in statuses)
 
     def is_stalled(self, record: RunRecord) -> bool:
         """Return whether a site of the run is connected, but makes no progress with it."""
@@ -328,8 +335,6 @@ class SiteRegistry:
         match message:
             case messages.SiteStatus():
                 link.status = message
-                if message.is_catalog_outdated:
-                    self.received_catalogs.pop(site, None)
                 self._members.set_configured_servers(site, message.configured_servers)
                 if self._members.describe_conflict(site):
                     self.catch_up.history.remove_peer(site)
@@ -337,6 +342,8 @@ class SiteRegistry:
                 (self.replaying_sites.add if message.missing_results else self.replaying_sites.discard)(site)
                 self._send_status(link)
                 self._on_change()
+                if message.is_catalog_outdated:
+                    await self._invalidate_catalog(link)
             case messages.StartFailure():
                 link.start_failure = message.reason
             case messages.Catalog():
@@ -388,10 +395,20 @@ class SiteRegistry:
                 return
         self._runs.note_site_copy(link.connection.peer.name, record)
 
+    async def _invalidate_catalog(self, link: SiteLink) -> None:
+        """The mark is stored, so that it outlasts both the link and this process."""
+        site, link.has_catalog = link.connection.peer.name, False
+        self.received_catalogs.pop(site, None)
+        await self.store_catalog(site, replace(self.catalogs.get(site, messages.Catalog(())), is_outdated=True))
+
+    def has_current_catalog(self, site: str) -> bool:
+        """Return whether `site` has sent its catalog on its present link, and has reported no change since."""
+        return site in self.links and self.links[site].has_catalog
+
     async def store_catalog(self, site: str, catalog: messages.Catalog) -> None:
         """Keep the catalog, so that runs can be submitted while the site is offline."""
         self.catch_up.add_seen_sites({site})
-        if site in self.catch_up.retired_sites:
+        if site in self.catch_up.retired_sites and not catalog.is_outdated:
             self.received_catalogs[site] = catalog
         if self.catalogs.get(site) != catalog:
             self.catalogs[site] = catalog

@@ -3,17 +3,31 @@
 import time
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fedmatch.lineages.overlap import read_overlap
 from fedmatch.lineages.unmatched import describe_unmatched_populations, has_unmatched_selection
 from fedmatch.protocol.api import RunState, RunStatus
 from fedmatch.protocol.records import OutcomeStage, RunRecord
+from fedmatch.protocol.spec import CellFilter, Spec
+from fedmatch.protocol.text import shorten_text
 from fedmatch.server.scheduler import Scheduler
+
+_MAX_FILTER_LENGTH, _MAX_REASON_LENGTH = 500, 4000
+"""A researcher's text must not determine what a list costs. The record has the whole text."""
 
 
 class _Delay(NamedTuple):
     reason: str
     is_paused: bool
     site: str | None = None
+
+
+def _shorten_filters(spec: Spec) -> Spec:
+    def shorten_values(item: CellFilter | None) -> CellFilter | None:
+        return item and replace(item, values=(shorten_text(",".join(item.values), _MAX_FILTER_LENGTH),))
+
+    return replace(spec, protein_where=shorten_values(spec.protein_where), rna_where=shorten_values(spec.rna_where))
 
 
 def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
@@ -35,7 +49,7 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
         rounds=len(commits),
         version=commits[-1].version if commits else None,
         run_seconds=round(run_seconds, 3),
-        reason=reason,
+        reason=reason and shorten_text(reason, _MAX_REASON_LENGTH),
         waiting_for=waiting_for,
         is_cancel_requested=record.cancellation is not None,
         researcher=request.researcher,
@@ -52,7 +66,7 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
         unmatched_lineages=tuple(overlap.describe_exclusions(request.spec)) if overlap else (),
         unmatched_populations=describe_unmatched_populations(request.spec, reports),
         name=request.name or None,
-        filters=request.spec.describe_filters(),
+        filters=_shorten_filters(request.spec).describe_filters(),
         has_unmatched_selection=has_unmatched_selection(request.spec, reports),
     )
 

@@ -10,7 +10,13 @@ from fedmatch.replication.listings import Datasets
 
 
 def list_visible_datasets(catalog: Catalog, researcher: str) -> tuple[DatasetInfo, ...]:
-    return tuple(dataset for dataset in catalog.datasets if catalog.is_listed(researcher, dataset.name))
+    datasets = () if catalog.is_outdated else catalog.datasets
+    return tuple(dataset for dataset in datasets if catalog.is_listed(researcher, dataset.name))
+
+
+def _list_dataset_keys(name: str, digest: str) -> tuple[str, str]:
+    """Return each `get_dataset_key` of the dataset. A request of release 0.1.0 has no names."""
+    return digest, f"{name}/{digest}"
 
 
 def group_visible_datasets(catalogs: Mapping[str, Catalog], researcher: str) -> Datasets:
@@ -18,10 +24,10 @@ def group_visible_datasets(catalogs: Mapping[str, Catalog], researcher: str) -> 
     datasets: dict[Side, list[tuple[str, str]]] = {side: [] for side in SIDES}
     for site, catalog in catalogs.items():
         for info in list_visible_datasets(catalog, researcher):
-            datasets[info.side].append((site, info.digest))
+            datasets[info.side] += [(site, key) for key in _list_dataset_keys(info.name, info.digest)]
         for name, digests in catalog.retired_digests.items():
             for side in SIDES if catalog.is_listed(researcher, name) else ():
-                datasets[side] += [(site, digest) for digest in digests]
+                datasets[side] += [(site, key) for digest in digests for key in _list_dataset_keys(name, digest)]
     return datasets
 
 
@@ -29,15 +35,8 @@ def create_catalog_view(catalog: Catalog, researcher: str) -> CatalogView:
     versions = [(info.name, info.digest) for info in catalog.datasets]
     versions += [(name, digest) for name, digests in catalog.retired_digests.items() for digest in digests]
     listed = [(name, digest) for name, digest in versions if catalog.is_listed(researcher, name)]
-    return CatalogView(
-        catalog.version, frozenset(key for name, digest in listed for key in (digest, f"{name}/{digest}"))
-    )
-
-
-def get_dataset_key(request: RunRequest, side: Side) -> str:
-    """Return what a `CatalogView` must have for the run to be visible."""
-    digest = request.spec.get_dataset(side)
-    return f"{request.get_dataset_name(side)}/{digest}" if request.dataset_names else digest
+    keys = frozenset(key for name, digest in listed for key in _list_dataset_keys(name, digest))
+    return CatalogView(catalog.version, keys, catalog.is_outdated)
 
 
 def _is_listed(catalog: Catalog | None, researcher: str, request: RunRequest, side: Side) -> bool:

@@ -1,6 +1,8 @@
 """Submits, cancellations, removals and releases."""
 
+import asyncio
 import time
+from functools import partial
 from itertools import islice
 
 import msgspec
@@ -15,6 +17,7 @@ from fedmatch.server.exchanges import Exchange, RecordExchanger
 from fedmatch.server.reads import RunReader
 from fedmatch.server.releases import relay_release
 from fedmatch.server.scheduler import Scheduler
+from fedmatch.server.shared_calls import SharedCalls
 from fedmatch.server.waits import SITE_REPLY_SECONDS, wait_until
 
 _RELEASE_SECONDS = 30.0
@@ -43,6 +46,7 @@ class RunWriter:
         self._scheduler, self._runs, self._sites = scheduler, scheduler.runs, scheduler.sites
         self._catch_up, self._members = scheduler.sites.catch_up, scheduler.members
         self._verifier, self._exchanger, self._reader = verifier, exchanger, reader
+        self._deliveries = SharedCalls[api.ReleaseStatus]()
 
     async def submit_run(self, researcher: str, request: api.SubmitRun, deadline: float) -> api.RunStatus:
         record = RunRecord(request.signed_request, submitted_at=time.time())
@@ -84,9 +88,26 @@ class RunWriter:
             record = replace(record, cancellation=signed_command)
         return await self._get_confirmation(await self._store_durably(record, signed_command, deadline))
 
-    async def request_release(self, researcher: str, signed_release: Signed) -> api.ReleaseStatus:
+    async def request_release(
+        self,
+        researcher: str,
+        signed_release: Signed,
+        *,
+        is_repeated: bool = False,
+        timeout_seconds: float | None = None,
+    ) -> api.ReleaseStatus:
+        """Equal requests share a delivery. After `timeout_seconds` it is reported as pending, and goes on."""
+        request = decode_release_request(signed_release)
+        record = await self._reader.find_record(researcher, request.run_id)
+        deliver_release = partial(self._deliver_release, record, signed_release)
+        delivery = self._deliveries.join_call(signed_release, deliver_release, accepts_started=is_repeated)
+        if (await asyncio.wait([delivery], timeout=timeout_seconds))[0]:
+            return delivery.result()
+        sender = record.request.get_site(request.sender)
+        return api.ReleaseStatus("pending", sender, record.request.get_partner(sender), 0.0)
+
+    async def _deliver_release(self, record: RunRecord, signed_release: Signed) -> api.ReleaseStatus:
         """Both sites first merge a read quorum. A delivery is confirmed once this server and both sites list it."""
-        record = await self._reader.find_record(researcher, decode_release_request(signed_release).run_id)
         exchange = await self._exchange_with_both_sites(record)
         if not self._exchanger.has_read_quorum(exchange):
             self._reader.check_read_quorum(
@@ -142,6 +163,8 @@ class RunWriter:
         if not any(map(self._sites.get_status, sites)):
             raise UnavailableError(f"neither site {sites[0]} nor site {sites[1]} is connected to this server")
         self._verifier.check_not_revoked(statement)  # The sites' revocations precede their statuses.
+        if record.cancellation == statement:
+            self._runs.note_own_cancellation(record.run_id)
         record = await self._runs.store_record(await self._add_logical_time(record) if is_new else record)
         exchange = await self._exchanger.exchange_record(record, self._exchanger.has_write_quorum, deadline)
         self._catch_up.check_epoch(epoch)

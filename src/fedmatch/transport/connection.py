@@ -24,6 +24,7 @@ from fedmatch.transport.framing import (
     FrameQueue,
     ProtocolError,
 )
+from fedmatch.transport.sockets import ReceiveMonitor
 
 logger = logging.getLogger(__name__)
 
@@ -55,6 +56,10 @@ class RemoteError(UnavailableError):
         self.type_name = type_name
 
 
+class MessageTooLargeError(UnavailableError):
+    """A call or its reply exceeds `max_message_bytes`, and was not sent. The connection stays open."""
+
+
 @dataclass(frozen=True)
 class LinkOptions:
     """The messages that one end of a connection accepts, and its limits."""
@@ -62,6 +67,7 @@ class LinkOptions:
     message_type: Any
     """The union of the tagged structs accepted from the peer, replies included. A reply may also be None."""
     max_message_bytes: int
+    """Applies to received and to sent messages."""
     heartbeat_seconds: float = 0.5
     timeout_seconds: float = 3.0
     """The peer's silence after which the connection closes; also the timeout of a dial."""
@@ -113,6 +119,7 @@ class Connection:
         self._watch_time: float | None = self._send_time
         """The time since which this end has asked for frequent heartbeats."""
         self._is_probing = False
+        transport.set_protocol(ReceiveMonitor(transport.get_protocol(), self._note_received_bytes))
         self._tasks = [self._loop.create_task(self._write_frames())]
         self._schedule_check(self._send_time)
         self._sent_revocation_lists: tuple[bytes, ...] = ()
@@ -124,19 +131,23 @@ class Connection:
 
     @property
     def silence_seconds(self) -> float:
-        """The time since the peer's last frame, excluding any time in which this process's timers were overdue."""
+        """The time since the peer's last byte, excluding any time in which this process's timers were overdue."""
         now = time.monotonic()
         return max(0.0, (now if self.is_closed else min(now, self._check_time)) - self._receive_time)
 
     def call(self, message: Any, rank: int = 0) -> Awaitable[Any]:
-        """Send `message` now. The result is the reply, or RemoteError or ConnectionClosedError if there is none.
+        """Send `message` now. The result is the reply, or RemoteError, MessageTooLargeError or ConnectionClosedError.
 
         On a saturated link, the messages and replies of a lower `rank` leave first.
         """
         self._last_call_id += 1
         call_id = min(rank, MAX_RANK) << RANK_SHIFT | self._last_call_id
-        self._send_envelope(Envelope(FrameKind.CALL, call_id, _ENCODER.encode(self.authorize_call(message))))
-        reply = self._loop.create_future()
+        message, reply = self.authorize_call(message), self._loop.create_future()
+        try:
+            self._send_envelope(Envelope(FrameKind.CALL, call_id, self._encode_message(message)))
+        except MessageTooLargeError as error:
+            reply.set_exception(error)
+            return reply
         if self.is_closed:
             reply.set_exception(self._create_closed_error())
         else:
@@ -144,8 +155,11 @@ class Connection:
         return reply
 
     def notify(self, message: Any) -> None:
-        """Send `message` without a reply. It is discarded if the connection is closed."""
-        self._send_envelope(Envelope(FrameKind.NOTIFICATION, 0, _ENCODER.encode(message)))
+        """Send `message` without a reply. It is discarded if the connection is closed, or if it is too large."""
+        try:
+            self._send_envelope(Envelope(FrameKind.NOTIFICATION, 0, self._encode_message(message)))
+        except MessageTooLargeError as error:
+            logger.error("cannot notify %s: %s", self.peer, error)
 
     def probe_peer(self) -> None:
         """Ask for a heartbeat now. Without a frame within `timeout_seconds`, the connection closes."""
@@ -183,6 +197,19 @@ class Connection:
 
     def _create_closed_error(self) -> ConnectionClosedError:
         return ConnectionClosedError(f"the connection to {self.peer} closed: {self.close_reason}")
+
+    def _encode_message(self, message: Any) -> bytes:
+        if len(payload := _ENCODER.encode(message)) > self._options.max_message_bytes:
+            raise self._create_size_error(f"a message of {len(payload):,} bytes")
+        return payload
+
+    def _create_size_error(self, subject: str) -> MessageTooLargeError:
+        return MessageTooLargeError(f"{subject} is above the limit of {self._options.max_message_bytes:,} bytes")
+
+    def _note_received_bytes(self) -> None:
+        """A frame can take longer than the timeout on a slow link. Bytes that wait for a handler are no progress."""
+        if not self._is_saturated():
+            self._receive_time = time.monotonic()
 
     def _send_envelope(self, envelope: Envelope) -> None:
         if self._frame_queue.byte_count > self._options.max_buffered_bytes:
@@ -273,6 +300,8 @@ class Connection:
                 return  # The call was cancelled.
             if kind == FrameKind.REPLY:
                 reply.set_result(result)
+            elif result == MessageTooLargeError.__name__:
+                reply.set_exception(self._create_size_error("the reply"))
             else:
                 reply.set_exception(RemoteError(result))
 
@@ -280,7 +309,7 @@ class Connection:
         try:
             reply = await handle(self, message)
             if call_id is not None:
-                self._send_envelope(Envelope(FrameKind.REPLY, call_id, _ENCODER.encode(reply)))
+                self._send_envelope(Envelope(FrameKind.REPLY, call_id, self._encode_message(reply)))
         except (Exception, asyncio.CancelledError) as error:
             # A handler that awaits a cancelled task gets CancelledError; its caller must not wait for ever.
             if call_id is not None:

@@ -21,6 +21,7 @@ from fedmatch.pki.signatures import read_identity
 from fedmatch.system import PARENT_PID_VARIABLE
 from fedmatch.transport.config import NodeConfig, load_node_config
 from fedmatch.transport.json_log import configure_logging
+from fedmatch.transport.sockets import raise_descriptor_limit
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +39,7 @@ def run_process(name: str, role: str, main: Coroutine[Any, Any, None]) -> None:
     """Run `main` until it ends, or until SIGTERM or SIGINT cancels it."""
     with closing(main):
         configure_logging(name, role)
+        raise_descriptor_limit()
         gc.freeze()  # Full collections would otherwise traverse the objects of all imported modules.
         gc.set_threshold(_GC_ALLOCATION_COUNT)
         uvloop.run(_run_until_signal(main))

@@ -1,8 +1,11 @@
 """The settings that all listening and connected sockets share."""
 
 import asyncio
+import resource
 import socket
 import ssl
+from collections.abc import Callable
+from typing import Any
 
 from fedmatch.pki.credentials import Credentials
 
@@ -13,6 +16,35 @@ _TCP_NOTSENT_LOWAT = 25
 A Python that was built with older headers, such as conda-forge's, lacks the socket constant.
 """
 _MAX_UNSENT_BYTES = 64 << 10
+
+
+class ReceiveMonitor(asyncio.Protocol):
+    """Takes the place of the `protocol` of a connected transport, and calls `on_data` for each read."""
+
+    def __init__(self, protocol: Any, on_data: Callable[[], None]) -> None:
+        self._protocol, self._on_data = protocol, on_data
+
+    def data_received(self, data: bytes) -> None:
+        self._on_data()
+        self._protocol.data_received(data)
+
+    def eof_received(self) -> Any:
+        return self._protocol.eof_received()
+
+    def pause_writing(self) -> None:
+        self._protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._protocol.resume_writing()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._protocol.connection_lost(error)
+
+
+def raise_descriptor_limit() -> None:
+    """The usual soft limit of 1,024 exists only for programs that call `select`."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 def limit_unsent_bytes(transport: asyncio.Transport) -> None:

@@ -6,7 +6,6 @@ which it reports the port or an error, and then each connection: the peer's cert
 
 import asyncio
 import logging
-import resource
 import socket
 import sys
 from functools import partial
@@ -20,7 +19,12 @@ from fedmatch.errors import InputError
 from fedmatch.pki.credentials import load_credentials
 from fedmatch.pki.tls import get_peer_certificate
 from fedmatch.system import configure_allocator, exit_with_parent
-from fedmatch.transport.sockets import LISTEN_BACKLOG, create_listener_context, limit_unsent_bytes
+from fedmatch.transport.sockets import (
+    LISTEN_BACKLOG,
+    create_listener_context,
+    limit_unsent_bytes,
+    raise_descriptor_limit,
+)
 
 
 class _End(asyncio.Protocol):
@@ -107,6 +111,5 @@ if __name__ == "__main__":
     exit_with_parent()
     configure_allocator()
     logging.disable()  # The server reads the same certificate files, and logs their errors.
-    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)  # A connection takes two descriptors here.
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    raise_descriptor_limit()
     uvloop.run(_listen(Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])))

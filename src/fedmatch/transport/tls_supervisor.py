@@ -87,6 +87,8 @@ class TlsSupervisor:
         with suppress(BlockingIOError):
             while (report := socket.recv_fds(self._control, _MAX_REPORT_BYTES, 1))[0]:
                 certificate = msgspec.json.decode(report[0], type=PeerCertificate)
-                for descriptor in report[1]:  # There is none if this process has too many open files.
+                if not report[1]:
+                    logger.warning("dropped a connection of %s: too many open files", certificate.identity)
+                for descriptor in report[1]:
                     self._start_task(self._serve_socket(socket.socket(fileno=descriptor), certificate))
             has_ended.set()

@@ -135,6 +135,13 @@ class MemoryConnection:
             self._closed.set()
 
 
+class _ClosingTransport:
+    """Each simulated request has its own connection, which takes no descriptor."""
+
+    def is_closing(self):
+        return True
+
+
 class Network:
     """A network whose methods replace those of `fedmatch.transport` with the same names."""
 
@@ -187,12 +194,13 @@ class Network:
             handler = partial(middleware, handler=handler)
         request = SimpleNamespace(path=parts.path, query=dict(parse_qsl(parts.query)), **fields)
         request.content_length = request.client_max_size = 0
+        request.transport = _ClosingTransport()
         request.identity, request.clone = self._identities[sender], lambda **_: request
         return asyncio.create_task(handler(request), context=process.context.copy())
 
     @staticmethod
     def get_request_identity(request, *roles):
-        assert request.identity.role in roles
+        assert not roles or request.identity.role in roles
         return request.identity
 
     async def accept(self, request, options, *roles):

@@ -121,7 +121,7 @@ async def remove_while_a_server_is_down(scenario):
         await scenario.keep_running("server-1", *OTHER_SERVERS)
 
 
-@require_safeguard(replies.has_newest_runs, "not cutoff_times", "True", server_count=2)
+@require_safeguard(replies._get_cutoff_time, "return run_list.cutoff_time", "return -math.inf", server_count=2)
 async def remove_another_listed_run_at_each_server(scenario):
     """Each server's two newest runs include one that the other server knows as removed."""
     first_id, second_id, *removed_ids = [await scenario.submit_runs() for _ in range(4)]

@@ -11,10 +11,10 @@ from msgspec.structs import replace
 
 from fedmatch.client import Client
 from fedmatch.deploy.nodes import get_node_directory
-from fedmatch.errors import UnavailableError
+from fedmatch.errors import PolicyError, UnavailableError
 from fedmatch.pki.authority import issue_node
 from fedmatch.pki.identity import Identity
-from fedmatch.protocol.messages import Catalog
+from fedmatch.protocol.messages import Catalog, DatasetInfo
 from fedmatch.protocol.spec import SIDES
 from fedmatch.replication.client import IncompleteListError
 from fedmatch.site.daemon.service import _Site
@@ -34,14 +34,23 @@ def publish_datasets():
         yield
 
 
-async def list_as_colleague(scenario):
+async def call_as_colleague(scenario, method, *arguments):
     consortium = scenario.consortium
     if not (directory := consortium.directory / "colleague").exists():
         issue_node(consortium.directory / "authority", directory, "colleague", "researcher")
         shutil.copy(consortium.directory / "node.toml", directory)
-    task = consortium.start_researcher("colleague", lambda: Client(directory).list_runs())
+    task = consortium.start_researcher("colleague", lambda: getattr(Client(directory), method)(*arguments))
     consortium.identities["colleague"] = Identity("colleague", "researcher")
-    return [status.run_id for status in await task]
+    return await task
+
+
+async def list_as_colleague(scenario):
+    return [status.run_id for status in await call_as_colleague(scenario, "list_runs")]
+
+
+def publish_catalog(*researchers):
+    infos = tuple(DatasetInfo(side, create_spec(2).get_dataset(side), side, 1000, 100, ()) for side in SIDES)
+    _Site._restrict_catalog.return_value = Catalog(infos, researchers)
 
 
 def test_run_of_another_researcher_with_an_absent_site_refuses_no_list_during_a_rolling_restart():
@@ -193,3 +202,64 @@ def test_removal_of_a_researcher_counts_on_a_full_disk_after_another_event(event
                 await list_as_colleague(scenario)
 
     simulate_scenario(execute_schedule)
+
+
+def test_servers_that_have_missed_an_edit_show_nothing_without_the_site_or_the_server_that_has_it():
+    async def execute_schedule(scenario):
+        publish_catalog("researcher", "colleague")
+        run_id = await scenario.submit_runs()
+        with scenario.separate_nodes(SITES, SERVERS[1:]):
+            await asyncio.sleep(STEP_SECONDS)
+            publish_catalog("researcher")
+            await asyncio.sleep(STEP_SECONDS)
+            with pytest.raises(PolicyError):
+                await call_as_colleague(scenario, "get_status", run_id)
+            scenario.kill_nodes("rna-1", "server-1")
+            publish_catalog("researcher", "colleague")
+        await asyncio.sleep(STEP_SECONDS)
+        for method in ("get_status", "get_record"):
+            with pytest.raises(UnavailableError, match="policies: rna-1; server-1 may know of an edit"):
+                await call_as_colleague(scenario, method, run_id)
+        with pytest.warns(UserWarning, match="policies: rna-1; server-1 may know of an edit"):
+            assert await list_as_colleague(scenario) == []
+        with pytest.warns(UserWarning, match="datasets of site rna-1 are omitted"):
+            datasets = await call_as_colleague(scenario, "list_datasets")
+        assert {key.partition("/")[0] for key in datasets} == {"protein-1", "rna-2"}
+        assert (await scenario.call_client("get_status", run_id)).state == "succeeded"
+        await scenario.restart_nodes("server-1")  # It has the edit only in its ledger.
+        with pytest.raises((UnavailableError, PolicyError)):
+            await call_as_colleague(scenario, "get_status", run_id)
+
+    simulate_scenario(execute_schedule)
+
+
+def test_all_servers_show_a_run_whose_site_is_absent():
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_runs()
+        scenario.kill_nodes("rna-1")
+        await scenario.restart_nodes("server-1")
+        assert (await call_as_colleague(scenario, "get_record", run_id)).has_result
+
+    simulate_scenario(execute_schedule)
+
+
+def test_outdated_catalog_shows_no_dataset_also_after_its_site_and_the_server_have_stopped():
+    async def execute_schedule(scenario):
+        async def check_datasets():
+            with pytest.warns(UserWarning, match="cannot publish its policy"):
+                assert await call_as_colleague(scenario, "list_datasets") == {}
+            with pytest.raises(UnavailableError, match="cannot publish its policy"):
+                await call_as_colleague(scenario, "plan_run", *SITES[:2])
+
+        publish_catalog("researcher", "colleague")
+        await asyncio.sleep(STEP_SECONDS)
+        assert await call_as_colleague(scenario, "list_datasets")
+        with patch.object(Egress, "_append_entry", side_effect=OSError(errno.ENOSPC, "No space left on device")):
+            publish_catalog("researcher")
+            await asyncio.sleep(STEP_SECONDS)
+            await check_datasets()
+            scenario.kill_nodes(*SITES)
+        await scenario.restart_nodes("server-1")
+        await check_datasets()
+
+    simulate_scenario(execute_schedule, 1)

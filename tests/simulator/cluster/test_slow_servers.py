@@ -10,6 +10,7 @@ from fedmatch.protocol import api, messages
 from fedmatch.protocol.placement import Placement
 from fedmatch.replication.ledger import Ledger
 from fedmatch.server.shards import ShardPool
+from tests.simulator.cluster.checker import HistoryChecker
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.loop import CURRENT_PROCESS
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
@@ -168,3 +169,25 @@ def test_run_leaves_an_owner_that_is_silent_to_either_site_before_the_link_times
                 assert any((server, messages.Open) in sent for server in SERVERS if server != owner)
 
     simulate_scenario(cut_link)
+
+
+def test_run_with_long_rounds_finishes_although_a_server_is_slow_now_and_then(slow_servers, monkeypatch):
+    async def solve_slowly(pool, message, context, solve_round=ShardPool.solve_round):
+        await asyncio.sleep(25)
+        return await solve_round(pool, message, context)
+
+    async def execute_schedule(scenario):
+        use_short_delays(scenario)
+        monkeypatch.setattr(ShardPool, "solve_round", solve_slowly)
+        run_id = await scenario.submit_runs()
+        server = (await scenario.call_client("get_status", run_id)).server
+        for index in range(8):
+            slow_servers.add(server)
+            request = api.SubmitRun(scenario.consortium.create_plan(f"other-{index}", SITES[2], 0).signed_request)
+            await scenario.send_request(lambda c, r: c._servers.post_request(server, r, api.StatusReply), request)
+            slow_servers.clear()
+            await asyncio.sleep(17)
+        assert (await scenario.call_client("get_status", run_id)).rounds >= 2
+
+    with patch.object(HistoryChecker, "list_runs"):  # It does not know the other runs.
+        simulate_scenario(execute_schedule)

@@ -39,7 +39,7 @@ MUTATIONS = {
     "a write quorum answers a repeated submit": (QuorumClient.confirm_status, "is_new and ", ""),
     "a record is returned as the servers hold it": (
         QuorumClient.read_record,
-        "        record = replace(record, commits=record.commits[: progress.round_count])\n",
+        "        record = replace(record, commits=record.commits[: progress.round_count], cancellation=cancellation)\n",
         "        return record\n",
     ),
 }

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import sys
 import time
 from types import SimpleNamespace
 
@@ -128,3 +129,17 @@ def test_lack_of_resources_is_refused_before_any_pass(steward, monkeypatch, limi
         monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=400_000))
     with pytest.raises(UnavailableError, match=message):
         prepare_source(steward, path, "Importing", pytest.fail)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_kill_during_the_copy_to_the_mirror_keeps_the_finished_dataset(steward, monkeypatch, is_damaged):
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr("fedmatch.site.commands.prepare.stage_dataset", lambda *_: sys.exit())
+        prepare_source(steward, path := steward.write_source(CELLS))
+    if is_damaged:
+        (array_path,) = steward.layout.data_directory.glob("preparing-*/*/dataset/cell_order.npy")
+        array_path.write_bytes(array_path.read_bytes()[:-1] + b"\xff")
+    _, stages = prepare_source(steward, path)
+    assert stages & {"Importing", "Projecting", "Writing"} == ({"Projecting", "Writing"} if is_damaged else set())
+    steward.assert_stored_cells(CELLS)
+    assert not list_kept_directories(steward)

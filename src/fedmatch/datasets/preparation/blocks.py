@@ -1,7 +1,8 @@
 """Row blocks of a source in a canonical form that is independent of the file format."""
 
 from abc import abstractmethod
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import lru_cache
 from itertools import chain, pairwise, starmap
 from typing import NamedTuple, TypeVar
 
@@ -128,10 +129,17 @@ class PackedSource(CellSource):
         return self.read_group(index).select_rows(is_selected)
 
     def read_rows(self, start: int, stop: int) -> csr_array:
+        return self._assemble_rows(self.read_group, start, stop)
+
+    def iterate_ranges(self, ranges: Iterable[range]) -> Iterator[csr_array]:
+        read_group = lru_cache(2)(self.read_group)  # A range can cross a boundary, and the next start before it.
+        return (self._assemble_rows(read_group, rows.start, rows.stop) for rows in ranges)
+
+    def _assemble_rows(self, read_group: Callable[[int], Block], start: int, stop: int) -> csr_array:
         blocks, offsets = [compress_matrix(np.zeros((0, 0)))], self.group_offsets
         for index, first_row in enumerate(offsets[:-1]):
             if first_row < stop and start < offsets[index + 1]:
-                blocks.append(self.read_group(index).slice_rows(slice(max(start - first_row, 0), stop - first_row)))
+                blocks.append(read_group(index).slice_rows(slice(max(start - first_row, 0), stop - first_row)))
         block = concatenate_blocks(blocks)
         return csr_array(block[::-1], (block.row_count, len(self.feature_names)))
 

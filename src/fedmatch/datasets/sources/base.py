@@ -152,6 +152,10 @@ class CellSource(ABC):
     def read_rows(self, start: int, stop: int) -> Array | csr_array:
         """Return the float32 values of cells `start` to `stop`. Thread-safe."""
 
+    def iterate_ranges(self, ranges: Iterable[range]) -> Iterator[Array | csr_array]:
+        """Yield `read_rows` of each of `ranges`, whose starts ascend."""
+        return (self.read_rows(rows.start, rows.stop) for rows in ranges)
+
     @abstractmethod
     def read_cell_names(self) -> pa.Array:
         """Return one string per cell."""

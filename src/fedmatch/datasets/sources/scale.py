@@ -295,7 +295,8 @@ def _sample_cells(source: CellSource, donor_column: str | None) -> _Cells:
     is_first = np.append(True, groups[1:] != groups[:-1])
     missed_rows = np.flatnonzero((sampled_counts < _MIN_CONTRADICTING_CELL_COUNT)[groups] & is_first)
     ranges += list_ranges(missed_rows[np.unique(groups[missed_rows], return_index=True)[1]].tolist())
-    matrix = vstack([_convert_block(source.read_rows(rows.start, rows.stop)) for rows in ranges], format="csr")
+    ranges.sort(key=lambda rows: rows.start)
+    matrix = vstack(list(map(_convert_block, source.iterate_ranges(ranges))), format="csr")
     rows, indices = np.unique(np.concatenate(ranges), return_index=True)
     return _Cells(matrix[indices], source.side, groups[rows])
 

@@ -3,7 +3,7 @@
 import shutil
 import time
 from collections.abc import Callable, Collection, Sequence
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fedmatch.arrays import Array
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
-from fedmatch.datasets.prepared import PreparedDataset, load_dataset, write_edited_manifest
+from fedmatch.datasets.prepared import PreparedDataset, load_dataset, verify_dataset, write_edited_manifest
 from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.datasets.store.manifest import Manifest
 from fedmatch.datasets.verified import DamagedDatasetError
@@ -76,12 +76,18 @@ def prepare_cells(
     """A dataset without a donor floor has no noise. A synthetic one has no patients, and is equal at every site."""
     has_noise = plan.options.min_metacell_donors > 1 and isinstance(plan.source, str)
     secret, cell_count = load_site_secret(layout) if has_noise else None, plan.manifest.cell_count
-    checkpoints = staging.open_checkpoints(cell_count, plan.manifest, plan.options, secret, linkable_features)
+    inputs = plan.manifest, plan.options, secret, linkable_features, expected_digest
+    checkpoints = staging.open_checkpoints(cell_count, *inputs)
     checkpoint_bytes = sum(path.stat().st_size for path in checkpoints.rglob("*"))
     staging.require_preparation(cell_count, plan.options, checkpoint_bytes=checkpoint_bytes)
-    shutil.rmtree(directory := staging.scratch_directory / "dataset", ignore_errors=True)
+    with suppress(InputError):
+        verify_dataset(dataset := load_dataset(checkpoints / "dataset"))
+        return dataset
+    directory = staging.scratch_directory / "dataset"
+    for path in (directory, checkpoints / "dataset", checkpoints / "revised"):
+        shutil.rmtree(path, ignore_errors=True)
     with staging.open_cells(name, plan.manifest) as cells:
-        dataset = prepare_dataset(
+        prepare_dataset(
             cells,
             directory,
             omit_samples(plan.options),
@@ -93,14 +99,18 @@ def prepare_cells(
             inferred_scale=plan.manifest.value_scale,
             checkpoint_directory=checkpoints,
         )
-    shutil.rmtree(checkpoints)
-    return dataset
+    # The dataset replaces the earlier checkpoints, and is itself one until it is installed.
+    directory = directory.rename(checkpoints / "dataset")
+    for path in set(checkpoints.iterdir()) - {directory}:
+        shutil.rmtree(path)
+    return load_dataset(directory)
 
 
 def _revise_dataset(dataset: PreparedDataset) -> PreparedDataset:
-    """Give the staged `dataset` another digest, with the same arrays."""
-    write_edited_manifest(dataset, dataset.directory, source_hash=bytes.fromhex(dataset.digest))
-    return load_dataset(dataset.directory)
+    """Give the staged `dataset` another digest, with the same arrays. It then is no checkpoint of `prepare_cells`."""
+    directory = dataset.directory.rename(dataset.directory.with_name("revised"))
+    write_edited_manifest(load_dataset(directory), directory, source_hash=bytes.fromhex(dataset.digest))
+    return load_dataset(directory)
 
 
 def _avoid_erased_digests(layout: SiteLayout, dataset: PreparedDataset, admission: DonorAdmission) -> PreparedDataset:

@@ -50,6 +50,12 @@ async def complete_release(
         if not is_column_refusal(rejection := messages.Rejected(error.kind, str(error))):
             raise
         return PlainRefusal(rejection, release)
+    if isinstance(result, ReleaseContent) and len(result.arrays) > messages.MAX_ARRAY_BYTES:
+        raise RejectionError(
+            "failed",
+            f"the release exceeds the message limit of {messages.MAX_ARRAY_BYTES >> 20} MiB; name fewer genes or "
+            "markers in each request",
+        )
     return release._replace(content=result) if isinstance(result, ReleaseContent) else messages.ReleasePending(0.0)
 
 
@@ -172,10 +178,14 @@ class ReleaseHandler:
         self, signed_release: Signed, ciphertext: bytes, signature: Signed
     ) -> messages.ReleaseStored:
         request, record = await asyncio.to_thread(self._verify_request, signed_release, is_sender=False)
-        key, sender = self._private_keys.pop(request, None), self._get_partner(record)
+        key, sender = self._private_keys.get(request), self._get_partner(record)
         plaintext = await asyncio.to_thread(
             decrypt_message, self._layout.directory, ciphertext, signature, key, sender, request.digest
         )
+        # Only a ciphertext for this key consumes it. A stale one would otherwise invalidate the next delivery too.
+        if self._private_keys.get(request) is not key:
+            raise StaleKeyError("an equal release has used the key")
+        del self._private_keys[request]
         await self._deliver_release(request, record, plaintext)
         return messages.ReleaseStored()
 

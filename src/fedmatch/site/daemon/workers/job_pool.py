@@ -5,6 +5,7 @@ import logging
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import psutil
 
@@ -29,6 +30,7 @@ class _WorkerKey(NamedTuple):
     """A large job takes no worker of the small ones, which would then wait for the start of another."""
 
     dataset_digest: str
+    """The dataset of the worker's last job."""
     is_large: bool
 
 
@@ -38,20 +40,23 @@ class _IdleWorker(NamedTuple):
 
 
 class JobWorkerPool:
-    """Each worker computes one job at a time, and reads only one dataset."""
+    """Each worker computes one job at a time, of any dataset. It ends when one that it has read is erased."""
 
     def __init__(self, layout: SiteLayout) -> None:
         self._layout = layout
         self._idle_workers: dict[_WorkerKey, _IdleWorker] = {}
         """Oldest first."""
+        self._read_digests = WeakKeyDictionary[object, set[str]]()
+        """By process, the datasets that each reusable worker has read."""
 
     async def execute_job(self, job: Job, *, is_large: bool, is_backlog: bool) -> JobOutput:
         """Cancelling the call kills its worker, and so does a rejection."""
         worker, is_reusable = await self._take_worker(key := _WorkerKey(job.dataset_digest, is_large)), False
+        self._read_digests.setdefault(worker.process, set()).add(job.dataset_digest)
         try:
             worker.channel.send_message(messages.ExecuteJob(0, job, _BULK_NICENESS * (is_large or is_backlog)))
             output = await self._receive_output(worker)
-            is_reusable = not isinstance(output.result, Rejected)
+            is_reusable = not isinstance(output.result, Rejected) and worker.process in self._read_digests
             return output
         finally:
             if is_reusable:
@@ -60,7 +65,12 @@ class JobWorkerPool:
                 worker.kill()
 
     def stop_idle_workers(self, dataset_digests: Collection[str]) -> None:
-        self._kill_idle_workers([key for key in self._idle_workers if key.dataset_digest in dataset_digests])
+        """Kill the workers that have read one of these datasets. A busy one first finishes its job."""
+        for process, digests in list(self._read_digests.items()):
+            if not digests.isdisjoint(dataset_digests):
+                del self._read_digests[process]
+        idle_workers = self._idle_workers.items()
+        self._kill_idle_workers([key for key, idle in idle_workers if idle.worker.process not in self._read_digests])
 
     def _kill_idle_workers(self, keys: Iterable[_WorkerKey]) -> None:
         for key in keys:
@@ -87,7 +97,8 @@ class JobWorkerPool:
             stall.cancel()
 
     async def _take_worker(self, key: _WorkerKey) -> LocalWorker:
-        if worker := self._remove_idle_worker(key):
+        keys = (other for other in self._idle_workers if other.is_large == key.is_large)
+        if worker := self._remove_idle_worker(key if key in self._idle_workers else next(keys, key)):
             if worker.process.poll() is None:
                 return worker
             worker.kill()
