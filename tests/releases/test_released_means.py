@@ -8,6 +8,7 @@ import pandas as pd
 import pytest
 
 from fedmatch.arrays import decode_arrays
+from fedmatch.atlas.map import _describe_missing_means
 from fedmatch.atlas.populations import MapQuery, compute_table
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.blocks import expand_block
@@ -105,6 +106,14 @@ def test_every_table_of_the_map_omits_the_values_that_the_profiles_flag(tmp_path
         np.testing.assert_array_equal(read_map_means(site, table, names).isna(), is_omitted)
     populations = np.sort(site.dataset.metacell_populations[: site.dataset.shared_metacell_count])
     np.testing.assert_array_equal(read_map_means(site, "metacells", names).isna(), is_omitted[populations])
+
+
+def test_map_names_the_features_with_missing_means():
+    means = np.array([[1, np.nan, np.nan], [2, 3, np.nan]])
+    assert _describe_missing_means("north/cells", ["CD3", "FOXP3", "CD20"], means) == [
+        "north/cells lacks CD20, or its floors withhold that",
+        "the floors of north/cells distort FOXP3 in some populations, whose means are NaN",
+    ]
 
 
 @pytest.mark.parametrize(("min_donor_count", "is_earlier"), [(3, True), (3, False), (1, True)])

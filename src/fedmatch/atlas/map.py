@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import pandas as pd
 
-from fedmatch.arrays import Arrays, decode_arrays
+from fedmatch.arrays import Array, Arrays, decode_arrays
 from fedmatch.atlas.label_map import map_labels
 from fedmatch.atlas.populations import is_valid_content
 from fedmatch.errors import InputError
@@ -17,6 +17,7 @@ from fedmatch.protocol.atlas_api import AtlasStatus
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.protocol.spec import SIDES, Side
 from fedmatch.protocol.text import escape_text
+from fedmatch.releases.gene_quality import join_names
 from fedmatch.storage.limits import check_memory
 
 MARKER_SUFFIX = "_protein"
@@ -74,6 +75,17 @@ def _name_columns(markers: Collection[str], genes: Collection[str]) -> dict[tupl
     return names
 
 
+def _describe_missing_means(name: str, features: Sequence[str], means: Array) -> list[str]:
+    counts, messages = np.count_nonzero(np.isnan(means), axis=0), []
+    if absent := [feature for feature, count in zip(features, counts, strict=True) if count == len(means)]:
+        messages.append(f"{name} lacks {', '.join(absent)}, or its floors withhold that")
+    if distorted := [feature for feature, count in zip(features, counts, strict=True) if 0 < count < len(means)]:
+        messages.append(
+            f"the floors of {name} distort {join_names(distorted)} in some populations, whose means are NaN"
+        )
+    return messages
+
+
 def build_map(
     header: AtlasHeader, status: AtlasStatus, datasets: Mapping[str, DatasetPopulations], skipped: Sequence[str]
 ) -> anndata.AnnData:
@@ -97,8 +109,7 @@ def build_map(
         frames.append(frame)
         columns = variables.index.get_indexer([column_names[item.side, feature] for feature in features[name]])
         means[start : start + len(frame), columns] = arrays["means"]
-        if absent := [features[name][index] for index in np.flatnonzero(np.isnan(arrays["means"]).all(axis=0))]:
-            messages.append(f"{name} lacks {', '.join(absent)}, or its floors withhold that")
+        messages += _describe_missing_means(name, features[name], arrays["means"])
         if item.request.table == "metacells" and not arrays["is_metacell"][0]:
             messages.append(f"{name} has sent populations, because its policy lacks atlas_metacells = true")
         omitted_labels.update(omitted)
