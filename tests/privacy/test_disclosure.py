@@ -275,12 +275,7 @@ def test_column_derived_from_the_donor_names_no_donor(consortium, cells, run, co
     check_figures(record_numbers=(len({label for label in received if "record" in label}), 0))
 
 
-REFUSED_ATTRIBUTE = pytest.mark.xfail(
-    strict=True, raises=InputError, reason="the column describes a donor, and a healthy cohort's is not refused"
-)
-
-
-@pytest.mark.parametrize("type_count", [2, pytest.param(TYPE_COUNT, marks=REFUSED_ATTRIBUTE)])
+@pytest.mark.parametrize("type_count", [2, TYPE_COUNT])
 def test_value_of_few_cells_or_one_donor_does_not_show_in_labels(consortium, cells, run, type_count):
     """With 29 scattered infected cells and infected types of one donor, the release is that of a healthy cohort."""
     is_scattered = np.arange(len(cells)) % 111 == 0

@@ -35,6 +35,7 @@ def label_column(cells, min_donor_count=3, donors=DONORS, secret=b"secret", is_c
         floors=Floors(SIZE, min_donor_count),
         secret=secret,
         mixed_lineages=(),
+        is_duplicate=None,
     )
     column = pd.Categorical(cells)
     return label_metacells(dataset, "type", column.categories, column.codes, donors, is_cell_column=is_cell_column)
@@ -139,6 +140,11 @@ def test_random_columns_are_released(donor_count):
 def test_types_with_the_tumour_of_one_donor_are_released_without_its_name():
     column = label_column(np.where((DONORS == 0) & (METACELLS % 5 < 3), "tumour", TRUE_TYPES))
     assert column.values == ("B", "NK", "T", "monocyte")
+
+
+def test_value_of_one_whole_donor_causes_no_refusal_but_those_of_two_do():
+    assert set(get_labels(label_column(np.where(DONORS == 0, "chronic", "no")))) == {"no"}
+    assert_refused(np.where(DONORS < 2, DONORS.astype(str), "no"))
 
 
 @pytest.mark.parametrize("other_value", ["no", None])

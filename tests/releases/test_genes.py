@@ -126,9 +126,10 @@ def test_genes_of_an_earlier_version_keep_their_zeros_and_are_unassessed(site):
     ]
     cells = create_cells(pairs, cell_components=np.ones((len(pairs), DIMENSION_COUNT), np.int16))
     apply_releases(releases, cells, fields := ReleasedFields())
-    assert fields.imputers[0].names == ["gene0", "old", "absent_in_donor"]
+    assert [name for imputer in fields.imputers for name in imputer.names] == ["gene0", "old", "absent_in_donor"]
     assert [quality.status for quality in fields.gene_qualities.values()] == ["usable", "unassessed", "withheld"]
-    values = fields.imputers[0].impute(pairs, np.ones((len(pairs), DIMENSION_COUNT), np.float32))
+    embedding = np.ones((len(pairs), DIMENSION_COUNT), np.float32)
+    values = np.hstack([imputer.impute(pairs, embedding) for imputer in fields.imputers])
     assert (values[:, 0] > 0).all()
     np.testing.assert_array_equal(values[:, 1:], np.tile([0, np.nan], (len(pairs), 1)))
 

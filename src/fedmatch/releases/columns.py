@@ -12,14 +12,22 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedmatch.arrays import Array
+from fedmatch.arrays import Array, list_ranges
 from fedmatch.datasets.floors import MIN_CONTRIBUTOR_COUNT, Floors, compute_donor_limit, meets_floors
 from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.datasets.verified import open_array
 from fedmatch.numerics.kernels import compile_kernel
-from fedmatch.releases.attributes import count_cells, describes_donors, identifies_donors, is_predicted_by_donors
+from fedmatch.releases.attributes import (
+    ContingencyTable,
+    count_cells,
+    describes_donors,
+    identifies_donors,
+    is_predicted_by_donors,
+)
 from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, describe_refusal
 
 _VOTER_FRACTION = 0.8
+_CELLS_PER_READ = 2**20
 _MAX_FREQUENCY_RATIO = 3
 """One donor has at most twice the other donors' cells in a meta-cell, so it cannot suppress their common label."""
 _MAX_TESTED_SHARE = 0.9
@@ -52,14 +60,42 @@ def _create_voters(dataset: PreparedDataset, stored_donors: Array | None) -> Vot
     )
 
 
-def _draw_subset(voters: Voters, codes: Array, secret: bytes) -> Voters:
-    """Key the subset by the voters' `codes`, numbered by first occurrence so that renaming a value keeps it."""
+def _read_votes(dataset: PreparedDataset, cells: Array, codes: Array, donors: Array | None) -> Array:
+    """Return the code of each of the voting `cells`: the most frequent among its donor's equal cells, or -1 on a tie.
+
+    The copies follow a cell in the stored order. Which of them comes first depends on the order of the source's rows.
+    """
+    votes = codes[cells]
+    if dataset.is_duplicate is None or dataset.cell_hashes is None:
+        return votes
+    hashes, is_copy = open_array(dataset, "cell_hashes"), np.zeros(len(codes) + 1, bool)
+    for rows in list_ranges(len(codes), _CELLS_PER_READ):
+        block = hashes[rows.start : rows.stop + 1]
+        is_copy[rows.start + 1 : rows.start + len(block)] = block[1:] == block[:-1]
+    if donors is not None:
+        is_copy[1:-1] &= donors[1:] == donors[:-1]
+    _vote_among_copies(cells, codes, is_copy, votes)
+    return votes
+
+
+@compile_kernel
+def _vote_among_copies(cells: Array, codes: Array, is_copy: Array, votes: Array) -> None:
+    for index in np.flatnonzero(is_copy[cells + 1]):
+        stop = cells[index] + 1
+        while is_copy[stop]:
+            stop += 1
+        counts = np.bincount(codes[cells[index] : stop].astype(np.int64) + 1)
+        votes[index] = counts.argmax() - 1 if np.count_nonzero(counts == counts.max()) == 1 else -1
+
+
+def _draw_subset(voters: Voters, codes: Array, secret: bytes) -> tuple[Voters, Array]:
+    """Return the subset and its indices. Its key is the voters' `codes`, numbered so that renaming a value keeps it."""
     first_indices = np.full(codes.max(initial=0) + 1, len(codes), "<i4")
     np.minimum.at(first_indices, codes, np.arange(len(codes), dtype=first_indices.dtype))
     stream = hashlib.shake_256(b"voters" + secret + first_indices[codes].tobytes())
     kept = np.flatnonzero(np.frombuffer(stream.digest(len(codes)), np.uint8) < 256 * _VOTER_FRACTION)
     offsets = np.searchsorted(kept, voters.offsets)
-    return voters._replace(cells=voters.cells[kept], offsets=offsets, donors=voters.donors[kept])
+    return voters._replace(cells=voters.cells[kept], offsets=offsets, donors=voters.donors[kept]), kept
 
 
 @compile_kernel
@@ -148,10 +184,25 @@ def _find_tested_voters(dataset: PreparedDataset, voters: Voters, codes: Array, 
     return is_tested
 
 
-def _is_noisy_attribute(dataset: PreparedDataset, voters: Voters, codes: Array, is_shareable: Array) -> bool:
-    """Test the shareable values, with and without the missing one. A value below the floors must cause no refusal."""
+def _find_exempt_donor(table: ContingencyTable, is_shareable: Array) -> int:
+    """Return the donor whose cells mostly have values below the floors, or -1 unless exactly one is such.
+
+    A refusal would reveal those values. One donor cannot suppress the label of a meta-cell, but two can.
+    """
+    signs = np.where(np.append(is_shareable, True)[table.values], -1, 1)
+    donors = np.flatnonzero(np.bincount(table.donors, signs * table.cell_counts) > 0)
+    return int(donors[0]) if len(donors) == 1 and table.donors.min() < table.donors.max() else -1
+
+
+def _is_attribute(
+    dataset: PreparedDataset, voters: Voters, codes: Array, table: ContingencyTable, is_shareable: Array
+) -> bool:
+    """`table` counts the `codes`. The second test reads the shareable values, with and without the missing one."""
+    exempt_donor = _find_exempt_donor(table, is_shareable)
+    if describes_donors(ContingencyTable(*(array[table.donors != exempt_donor] for array in table)), is_shareable):
+        return True
     metacells = np.repeat(np.arange(len(voters.neighbors)), np.diff(voters.offsets))
-    is_tested = _find_tested_voters(dataset, voters, codes, metacells)
+    is_tested = _find_tested_voters(dataset, voters, codes, metacells) & (voters.donors != exempt_donor)
     masks = (np.append(is_shareable, includes_missing)[codes] & is_tested for includes_missing in (False, True))
     return any(is_predicted_by_donors(codes[mask], voters.donors[mask], metacells[mask]) for mask in masks)
 
@@ -169,28 +220,24 @@ def label_metacells(
 
     `codes` and `donors` are in stored order. A code is an index into `names`, or -1 for a missing value.
     """
-
-    def read_codes(voters: Voters) -> Array:
-        return np.where((values := codes[voters.cells]) < 0, np.int32(len(names)), values.astype(np.int32))
-
     all_voters = _create_voters(dataset, donors)
-    table = count_cells(all_codes := read_codes(all_voters), all_voters.donors)
+    all_codes = _read_votes(dataset, all_voters.cells, codes, donors).astype(np.int32)
+    all_codes[all_codes < 0] = len(names)
+    table = count_cells(all_codes, all_voters.donors)
     is_identifier = donors is not None and identifies_donors(table, len(names))
-    voters = _draw_subset(all_voters, all_codes, dataset.secret)
-    is_shareable = _find_shareable_values(voters, read_codes(voters), len(names), dataset.floors, is_identifier)
+    voters, kept = _draw_subset(all_voters, all_codes, dataset.secret)
+    is_shareable = _find_shareable_values(voters, all_codes[kept], len(names), dataset.floors, is_identifier)
     if not is_shareable.any():
         raise ReleaseError(describe_refusal(column))
-    if not is_cell_column and (
-        describes_donors(table, is_shareable) or _is_noisy_attribute(dataset, all_voters, all_codes, is_shareable)
-    ):
+    if not is_cell_column and _is_attribute(dataset, all_voters, all_codes, table, is_shareable):
         raise ReleaseError(describe_refusal(column))
     shareable_names = [str(names[code]) for code in np.flatnonzero(is_shareable).tolist()]
     values, indices = np.unique(shareable_names, return_inverse=True)
     translations = np.full(len(names) + 1, len(values), np.min_scalar_type(len(values)))
     translations[:-1][is_shareable] = indices
     cell_codes = translations[codes]  # The code -1 selects the last one.
-    voter_codes = cell_codes[voters.cells].astype(np.int32)
-    all_codes = cell_codes[all_voters.cells].astype(np.int32)
+    all_codes = translations[all_codes].astype(np.int32)
+    voter_codes = all_codes[kept]
     metacell_codes = _vote(voters, voter_codes, len(values) + 1, all_voters, all_codes)
     is_selectable = _find_mixed_values(voters, voter_codes, len(values)) | np.isin(range(len(values)), metacell_codes)
     return LabelledColumn(tuple(values.tolist()), cell_codes, metacell_codes, is_selectable)

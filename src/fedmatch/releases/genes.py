@@ -42,7 +42,7 @@ POLICY_KEYS: tuple[str, ...] = ("released_genes",)
 IS_ORDERED = False
 _MAX_VALUE = float(np.finfo(np.float16).max)
 _MIN_FORMAT_VERSION = 3
-_MIN_ASSESSED_VERSION = 4
+_MIN_ASSESSED_VERSION, _MIN_STORED_ORDER_VERSION = 4, 5
 _MAX_SMALL_GENE_COUNT = 10
 _METACELLS_PER_NEIGHBOR = 40
 """Keeps the neighbourhoods of a small dataset smaller than its lineages."""
@@ -205,5 +205,11 @@ def apply_releases(releases: Sequence[ReceivedRelease], cells: ReceiverCells, fi
         qualities[release], versions[release] = _read_qualities(content, len(release.request.names)), content.version
     for name, (release, index) in zip(names, origins.values(), strict=True):
         fields.add_quality(name, qualities[release][index], versions[release])
-    for columns in list_ranges(len(names), MAX_GENE_COUNT):
-        fields.imputers.append(_create_imputer(names[columns], list(origins.values())[columns], get_landmarks))
+    columns = zip(names, origins.values(), strict=True)
+    for uses_input_order, group in groupby(columns, lambda item: versions[item[1][0]] < _MIN_STORED_ORDER_VERSION):
+        group_names, group_origins = map(list, zip(*group, strict=True))
+        for batch in list_ranges(len(group_names), MAX_GENE_COUNT):
+            imputer = _create_imputer(
+                group_names[batch], group_origins[batch], partial(get_landmarks, uses_input_order)
+            )
+            fields.imputers.append(imputer)

@@ -4,7 +4,7 @@ A cell's pair is a noisy guess, so its value is mixed with the average over the 
 landmark stands for a range of consecutive, and therefore similar, meta-cells. See journal/release-imputation.md.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from itertools import chain
 from typing import NamedTuple
 
@@ -98,30 +98,43 @@ def create_landmarks(pairs: Array, metacells: Array, embedding: Array, metacell_
     return Landmarks(directions.astype(np.float32).ravel(), groups, pairs)
 
 
-def _sample_rows(cells: ReceiverCells) -> tuple[Array, int]:
-    """Return the mask of matched rows that are evenly spaced in input order, and the highest meta-cell plus 1."""
-    is_sampled, metacell_count = np.zeros(cells.row_count, bool), 1
+def _sample_rows(cells: ReceiverCells) -> Array:
+    """Return the mask of matched rows that are evenly spaced in input order."""
+    is_sampled = np.zeros(cells.row_count, bool)
     for chunk in cells.iterate_chunks():
         is_sampled[chunk.rows] = chunk.pairs >= 0
-        metacell_count = max(metacell_count, int(chunk.metacells.max(initial=0)) + 1)
     step, preceding_count = np.count_nonzero(is_sampled) // _MAX_SAMPLE_SIZE + 1, 0
     for block in list_ranges(cells.row_count, _ROWS_PER_BLOCK):
         rows = block.start + np.flatnonzero(is_sampled[block])
         is_sampled[block] = False
         is_sampled[rows[-preceding_count % step :: step]] = True
         preceding_count += len(rows)
-    return is_sampled, metacell_count
+    return is_sampled
 
 
-def find_landmarks(cells: ReceiverCells) -> Landmarks:
-    is_sampled, metacell_count = _sample_rows(cells)
+def _sample_stored_order(cells: ReceiverCells) -> Iterator[CellChunk]:
+    """Yield matched cells that are evenly spaced in stored order, which does not depend on the order of the rows."""
+    step, preceding_count = int(cells.pair_counts.sum()) // _MAX_SAMPLE_SIZE + 1, 0
+    for chunk in cells.iterate_chunks():
+        matched = np.flatnonzero(chunk.pairs >= 0)
+        yield chunk.select_cells(matched[-preceding_count % step :: step])
+        preceding_count += len(matched)
 
-    def read_sample(chunk: CellChunk) -> tuple[Array, ...]:
-        sample = chunk.select_cells(is_sampled[chunk.rows])
+
+def find_landmarks(cells: ReceiverCells, uses_input_order: bool) -> Landmarks:
+    """The releases of content versions up to 4 sample the cells in input order."""
+    metacell_count = max((int(chunk.metacells.max(initial=0)) for chunk in cells.iterate_chunks()), default=0) + 1
+
+    def read_sample(sample: CellChunk) -> tuple[Array, ...]:
         return sample.rows, sample.pairs, sample.metacells, sample.embedding
 
-    rows, pairs, metacells, embedding = map(np.concatenate, zip(*cells.map_chunks(read_sample), strict=True))
-    order = np.argsort(rows)
+    if uses_input_order:
+        is_sampled = _sample_rows(cells)
+        samples = cells.map_chunks(lambda chunk: read_sample(chunk.select_cells(is_sampled[chunk.rows])))
+    else:
+        samples = map(read_sample, _sample_stored_order(cells))
+    rows, pairs, metacells, embedding = map(np.concatenate, zip(*samples, strict=True))
+    order = np.argsort(rows) if uses_input_order else np.arange(len(rows))
     return create_landmarks(pairs[order], metacells[order], embedding[order], metacell_count)
 
 

@@ -93,10 +93,12 @@ def test_thread_count_blocks_and_row_order_change_no_metacell(tmp_path, monkeypa
     expected = prepare_file(path := write_matrix(tmp_path, counts, donor=DONORS), **OPTIONS)
     monkeypatch.setattr("fedmatch.datasets.preparation.blocks._MAX_BLOCK_ROWS", 450)
     monkeypatch.setattr(assignment, "_CELLS_PER_RUN", 4000)
+    monkeypatch.setattr("fedmatch.datasets.preparation.stored_order._CELLS_PER_MERGE", 1500)
     assert prepare_file(path, thread_count=5, **OPTIONS).digest == expected.digest
     shuffled = prepare_file(write_matrix(tmp_path, counts[rows], donor=DONORS[rows]), **OPTIONS)
     assert np.array_equal(get_row_metacells(shuffled), get_row_metacells(expected)[rows])
-    assert shuffled.checksums["linkable_values"] == expected.checksums["linkable_values"]
+    for name in ("linkable_values", "cell_hashes", "cell_components", "cell_residuals", "cell_donors"):
+        assert shuffled.checksums[name] == expected.checksums[name]
 
 
 def test_small_donors_keep_their_cells():

@@ -19,7 +19,7 @@ from fedmatch.datasets.preparation.nearest import KeyIndex, measure_distances
 from fedmatch.datasets.preparation.partition import compute_centroids, partition_cells
 from fedmatch.datasets.preparation.sampling import EMPTY_HASH
 from fedmatch.datasets.preparation.scan import hash_rows
-from fedmatch.datasets.preparation.stored_order import Column, Run, write_run
+from fedmatch.datasets.preparation.stored_order import Column, Run, sort_cells, write_run
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.numerics.residuals import encode_residuals
@@ -124,8 +124,13 @@ def assign_cells(
     columns: Mapping[str, Column],
     checkpoints: Checkpoints,
     workers: Workers,
+    *,
+    is_sorted: bool,
 ) -> list[Run]:
-    """Return the runs of the cells that `sample_run` lacks. Empty cells get the meta-cell after the last one."""
+    """Return the runs of the cells that `sample_run` lacks. Empty cells get the meta-cell after the last one.
+
+    Without `is_sorted`, the cells of a meta-cell keep the order of their rows.
+    """
     runs: list[Run] = []
     while path := checkpoints.find_file(f"run-{len(runs)}"):
         runs.append(Run(path, columns))
@@ -150,7 +155,7 @@ def assign_cells(
         metacells = search.find_metacells(components, arrays["cell_donors"])
         is_empty = arrays["cell_hashes"] == EMPTY_HASH
         metacells[is_empty], components[is_empty], arrays["is_duplicate"] = len(centers), 0, ~is_empty
-        order = np.argsort(metacells.astype(np.min_scalar_type(len(centers))), kind="stable")
+        order = sort_cells(metacells.astype(np.min_scalar_type(len(centers))), arrays if is_sorted else {})
         arrays = {name: array.take(order, axis=0) for name, array in arrays.items() if name in columns}
         offsets = compute_offsets(np.bincount(np.minimum(metacells, len(centers) - 1), minlength=len(centers)))
         deviations = metacell_arrays["component_deviations"]

@@ -203,11 +203,11 @@ class _Preparation(NamedTuple):
         )
         release_free_memory()
         runs = [Run(checkpoints.get_path(_SAMPLE_RUN_NAME), columns)]
+        is_sorted = rules >= Rules.RELEASE_0_6
         if sampling.rates is not None:
-            runs += assign_cells(
-                source, donors.indices, runs[0], fit.targets, fit.arrays, columns, checkpoints, self.workers
-            )
-        return sample_fit, StoredOrder(runs, len(fit.targets.centroids) + 1)
+            inputs = source, donors.indices, runs[0], fit.targets, fit.arrays, columns
+            runs += assign_cells(*inputs, checkpoints, self.workers, is_sorted=is_sorted)
+        return sample_fit, StoredOrder(runs, len(fit.targets.centroids) + 1, is_sorted=is_sorted)
 
     def _write_names(self) -> dict[str, str]:
         names, write = CellNames(self.source), partial(write_blocks, self.directory)

@@ -12,7 +12,10 @@ class Rules(IntEnum):
     RELEASE_0_5 = 5
     """Adds mixed, local and admixed lineages, the sample, the approximate search of landmarks, and equal weights."""
     RELEASE_0_6 = 6
-    """Under a donor floor, keeps each pool within one lineage and lowers the weight of a dominant donor."""
+    """Under a donor floor, keeps each pool within one lineage and lowers the weight of a dominant donor.
+
+    Orders the cells outside the sample by their hashes.
+    """
     CURRENT = RELEASE_0_6
 
     def has_strict_floors(self, options: PrepareOptions) -> bool:
