@@ -13,6 +13,7 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.site.commands import imports, prepare
 from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.governance.person_checks import list_excluded_cells
 from fedmatch.site.governance.removal import remove_dataset
 from fedmatch.site.storage import source_check
 from fedmatch.site.storage.catalog import create_catalog_store
@@ -218,3 +219,9 @@ def test_cells_outlast_a_lost_catalog(steward):
     create_catalog_store(steward.layout).delete_file(f"{NAME}.json")
     complete_erasures(steward.layout)
     assert steward.list_files() == files
+
+
+def test_spelling_that_an_exclusion_has_kept_is_no_finding(steward):
+    (cells := create_cells()).obs["grade"] = np.resize(["low", "Low", "high"], 400)
+    steward.prepare_files(steward.write_source(cells), exclusions=["grade=low"])
+    assert "Low" in steward.open_cells().read_column("grade") and not list_excluded_cells(steward.layout)

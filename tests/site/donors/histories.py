@@ -1,7 +1,7 @@
 """Runs a steward's commands at a site without servers, and compares the site with the truth after each step.
 
-The steward follows the remedy that a refusal names. A refusal without a working remedy fails the test, except that of
-the donor floor, which ends the history.
+The steward follows the remedy that a refusal names. A refusal without a working remedy fails the test, except one of
+the floors, which ends the history.
 """
 
 import io
@@ -207,7 +207,7 @@ class History:
                 return self._run_command("prepare", *arguments)
             except InputError as error:
                 if re.search(
-                    "Collect more donors|too few donors|every cell of the source is of a withdrawn", str(error)
+                    "Collect more donors|too few (donors|cells)|every cell of the source is of a withdrawn", str(error)
                 ):
                     if "--reassign-donors" in options:
                         self.check_forbidden_cells()

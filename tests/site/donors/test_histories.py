@@ -53,6 +53,7 @@ HISTORIES = {
         [Create(), Add(has_returning_person=True), Edit("swap", (), 1, 3, 0), Withdraw()],
     ),
     "new cohort after a withdrawal": (1, [Create(), Withdraw(), Edit(changes=("drop", "requantify")), ChangeCohort()]),
+    "labels after a move": (1, [Create(), Edit(changes=("relocate", "requantify")), Edit(changes=("relabel",))]),
     "sorted labels": (3, [Create(), Edit(changes=("sort", "relabel"))]),
     "swap with a withdrawn person": (3, [Create(), Withdraw(4), Edit("swap", other_index=4)]),
     "killed correction": (3, [Create(), Withdraw(), Kill(90), PARTIAL_MOVE]),

@@ -77,10 +77,16 @@ class DonorAdmission:
         key = self._name, self._current.info.digest if self._current else ""
         return self._stored.attributions.get(key) or Attribution(*key, DEFAULT_COHORT, {})
 
-    def _describe_source(
-        self, source: CellSource, indices: Array, values: Sequence[str], kind: ImportKind
-    ) -> JoinedSource:
-        return JoinedSource(
+    def _find_overlap(
+        self, source: CellSource, indices: Array, values: Sequence[str], workers: Workers, kind: ImportKind
+    ) -> tuple[SourceDonors, Overlap]:
+        def is_join_needed(version: Registration) -> bool:
+            if (version.info.name, version.info.digest) in self._stored.attributions:
+                return self._declaration.reassigns_donors
+            return bool(values) and version.info.name == self._name
+
+        digest = self._current.info.digest if self._current else None
+        joined = JoinedSource(
             self._name,
             hash_cell_names(source),
             source.has_positional_names,
@@ -90,39 +96,22 @@ class DonorAdmission:
             kind.is_synthetic or self._name in self._declaration.unrelated_names,
             kind.has_same_files,
         )
-
-    def _find_overlap(
-        self, source: CellSource, indices: Array, values: Sequence[str], workers: Workers, kind: ImportKind
-    ) -> tuple[SourceDonors, Overlap]:
-        def is_join_needed(version: Registration) -> bool:
-            if (version.info.name, version.info.digest) in self._stored.attributions:
-                return self._declaration.reassigns_donors
-            return bool(values) and version.info.name == self._name
-
-        digest, joined = (
-            self._current.info.digest if self._current else None,
-            self._describe_source(source, indices, values, kind),
-        )
         overlap = find_overlap(self._layout, self._stored, source, joined, digest, is_join_needed, workers)
         digests = format_names_digests(sum_name_hashes(joined.name_hashes, indices, len(values))) if values else []
         return SourceDonors(self._name, digest, values, digests, overlap.copies), overlap
 
     def _join_excluded_cells(
-        self,
-        source: CellSource,
-        column: str,
-        donors: SourceDonors,
-        overlap: Overlap,
-        workers: Workers,
-        kind: ImportKind,
+        self, source: CellSource, column: str, donors: SourceDonors, overlap: Overlap, workers: Workers
     ) -> SourceDonors:
         """Complete `overlap` with the stored cells that the source has, but leaves out. Return all its donors."""
         if not (unfiltered := overlap.incomplete_digests and read_unfiltered_source(source, column, donors.values)):
             return donors
-        joined, copies = (
-            self._describe_source(*unfiltered, kind)._replace(other_batches=overlap.other_batches),
-            list(overlap.copies),
+        joined = overlap.source._replace(
+            name_hashes=hash_cell_names(unfiltered.cells),
+            donor_indices=unfiltered.donor_indices,
+            values=unfiltered.values,
         )
+        copies = list(overlap.copies)
         found = {copy[:4] for copy in copies}
         for join in join_own_versions(
             self._layout, self._stored, unfiltered.cells, joined, overlap.incomplete_digests, workers
@@ -149,7 +138,7 @@ class DonorAdmission:
         self.repeated_batches = overlap.repeated_batches
         cohort, ids = identify_donors(stored, donors, declaration)
         if donor_column:
-            donors = self._join_excluded_cells(source, donor_column, donors, overlap, workers, kind)
+            donors = self._join_excluded_cells(source, donor_column, donors, overlap, workers)
         all_ids = identify_excluded_donors(stored, donors, declaration, cohort) | ids
         joined_values = [donors.values[copy.donor_index] for copy in donors.copies if values]
         self._add_ids(cohort, ids | {value: all_ids[value] for value in joined_values})

@@ -7,6 +7,7 @@ A stored cell is the source's cell if they have
 """
 
 from collections.abc import Callable, Iterator, Sequence
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -18,7 +19,7 @@ from fedmatch.datasets.donor_ids import normalize_id
 from fedmatch.datasets.sources.annotations import count_codes
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.datasets.sources.cell_names import hash_names
-from fedmatch.datasets.store.manifest import Batch
+from fedmatch.datasets.store.manifest import Batch, SourceFile
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.site.donors.copies import Comparison, Copy
 from fedmatch.site.donors.hashes import CellHashes, sum_name_hashes
@@ -46,6 +47,21 @@ class JoinedSource(NamedTuple):
     has_same_files: Callable[[Batch], bool] = lambda batch: False
     other_batches: Sequence[Batch] = ()
     """The batches of the current version that it does not repeat."""
+    replaced_files: Sequence[tuple[SourceFile, ...]] = ()
+    """The files of the others."""
+
+    def relate_to(self, join: "Join") -> "JoinedSource":
+        """Return it with the batches that its `join` with the current version shows it to repeat."""
+        batches = join.version.manifest.batches if join.version.manifest else ()
+        is_repeated = [index in join.shared_batches or self.has_same_files(item) for index, item in enumerate(batches)]
+        return self._replace(
+            other_batches=[item for item, is_own in zip(batches, is_repeated, strict=True) if not is_own],
+            replaced_files=[item.origin.files for item in compress(batches, is_repeated) if item.origin.files],
+        )
+
+    def is_attached_to(self, batch: Batch | None) -> bool:
+        """Return whether `batch`, of any version, is compared with the source, or with the files that it replaces."""
+        return batch is not None and (self.has_same_files(batch) or batch.origin.files in self.replaced_files)
 
     def is_other_batch(self, batch: Batch | None) -> bool:
         """Return whether `batch`, of any version, has a partition or the files of one of `other_batches`."""
@@ -238,7 +254,7 @@ class _VersionJoiner:
 
     def join_cells(self) -> tuple[Join, Array]:
         source, rows, repeated = self._source, np.empty(len(self._donors), np.int32), set()
-        has_same_files = [bool(batch and source.has_same_files(batch)) for _, batch in self._ranges]
+        has_same_files = [source.is_attached_to(batch) for _, batch in self._ranges]
         for index, (cells, batch) in enumerate(self._ranges):
             rows[cells], has_copy = self._join_by_values(cells, batch)
             repeated.update([index] * has_copy)

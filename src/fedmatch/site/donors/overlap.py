@@ -9,7 +9,6 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource
-from fedmatch.datasets.store.manifest import Batch
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.site.donors.copies import Comparison, Copy, iterate_comparisons
 from fedmatch.site.donors.hashes import hash_cells
@@ -21,14 +20,13 @@ from fedmatch.site.storage.layout import SiteLayout
 
 
 class Overlap:
-    def __init__(self) -> None:
+    def __init__(self, source: JoinedSource) -> None:
+        self.source = source
         self.copies: list[Copy] = []
         self.joins: dict[tuple[str, str], Join] = {}
         """The joins that the caller needs, by dataset name and digest."""
         self.repeated_batches: dict[str, dict[int, bool]] = {}
         """The `Join.shared_batches` for the digest of each readable version of its own name."""
-        self.other_batches: list[Batch] = []
-        """See `JoinedSource`."""
         self.incomplete_digests: set[str] = set()
         """The versions of its own name that have a cell which the source lacks, in a batch that it shares."""
         self.added_indices: set[int] | None = None
@@ -62,7 +60,7 @@ def find_overlap(
     workers: Workers,
 ) -> Overlap:
     """Compare `cells` with every dataset that can be read, and with the hashes of the withdrawn cells."""
-    overlap, compute_hashes = Overlap(), partial(hash_cells, cells, workers=workers)
+    overlap, compute_hashes = Overlap(source), partial(hash_cells, cells, workers=workers)
     for comparison in iterate_comparisons(
         layout,
         registry,
@@ -91,11 +89,7 @@ def find_overlap(
                 overlap.incomplete_digests.add(version.info.digest)
             if version.info.digest == current_digest:
                 overlap.added_indices = _list_added_indices(source.donor_indices, rows)
-                batches = enumerate(version.manifest.batches if version.manifest else ())
-                overlap.other_batches = [
-                    item for index, item in batches if not (index in join.shared_batches or source.has_same_files(item))
-                ]
-                source = source._replace(other_batches=overlap.other_batches)
+                source = overlap.source = source.relate_to(join)
     found = {copy[:4] for copy in overlap.copies}
     copies = compare_feature_checksums(registry, cells, source.donor_indices, workers)
     overlap.copies += [copy for copy in copies if copy[:4] not in found]

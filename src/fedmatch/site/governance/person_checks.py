@@ -27,7 +27,15 @@ from fedmatch.site.storage.layout import SiteLayout
 def _describe_excluded_cells(layout: SiteLayout, current: Registration) -> Iterator[str]:
     name, manifest = current.info.name, current.manifest
     for batch, exclusion in product(manifest.batches if manifest else (), list_exclusions(current)):
-        assert manifest is not None
+        applied = {
+            value
+            for item in batch.origin.options.exclusions
+            if item.column == exclusion.column
+            for value in item.values
+        }
+        exclusion = replace(exclusion, values=tuple(value for value in exclusion.values if value not in applied))
+        if not (manifest and exclusion.values):
+            continue
         with suppress(InputError, DamagedDatasetError):  # The column is not stored, or has its own finding.
             partitions = tuple(replace(item, person_key=None) for item in batch.partitions)
             with open_cells(layout, name, replace(manifest, batches=(replace(batch, partitions=partitions),))) as cells:
