@@ -53,7 +53,7 @@ TOMBSTONES = StoredKind("tombstones", _BOTH, "commands", 1, "never", True)
 """This kind has a subdirectory for each type, whose first copy is directly in the node directory."""
 SECRETS = StoredKind("secrets", _ALL, "commands", CONTENT_VERSION, "never", True, "site")
 """The third copy lets the site prepare its datasets again after the loss of both disks."""
-CATALOG = StoredKind("catalog", ("node", "mirror"), "commands", 4, "dataset", True, "[!.]*.json")
+CATALOG = StoredKind("catalog", ("node", "mirror"), "commands", 5, "dataset", True, "[!.]*.json")
 COLUMNS = StoredKind("columns", _ALL, "site", CONTENT_VERSION, "dataset", True, "[0-9a-f]*/[dm]*")
 """For each dataset digest, `donors` and the `masks-*` of its filters."""
 RECORDS = StoredKind("records", ("mirror",), "site", CONTENT_VERSION, "never", True, description="run records")
