@@ -95,6 +95,7 @@ def test_version_has_the_labels_of_one_import(cluster, client, tmp_path):
             client.update_atlas("labels", add="protein-2")
             import_labels("third ")
         wait_for_status(client, "labels", lambda status: any("have changed" in (r.reason or "") for r in status.runs))
+        assert client.wait_for_atlas("labels", timeout_seconds=120).state == "failed"
         client.update_atlas("labels")
         complete_atlas(client, "labels")
         assert {label[:3] for site in ("protein-1", "protein-2") for label in list_labels(cluster, site)} == {"thi"}

@@ -11,7 +11,8 @@ On one machine:
   servers are added, replaced and removed.
 - `catch-up` gets a twentieth as many, one at a time, after which only outdated nodes can answer.
 - `volumes` gets a tenth as many power losses and full disks. It needs root, and is left out otherwise.
-- `atlases` gets an eighth as many faults of single nodes, while a researcher submits, cancels and updates atlases.
+- `atlases` gets an eighth as many faults of single nodes, while a researcher submits, cancels and updates atlases,
+  and two further clients send competing commands.
 - `workers` gets a sixth as many: those of remote workers, which every site has, and some of their sites.
 
 On separate machines, from the repository's root, with node directories from `fedmatch.deploy.nodes.create_nodes`:
@@ -174,7 +175,7 @@ def main():
     required_totals = ["sampled_summaries"] * (options.only != "atlases")
     if "atlases" in experiments:
         required_totals += ["atlas_unattended_end", "atlas_maps", "atlas_export_refusal"]
-        required_totals += ["final_atlas_exports", "atlas_remote_calls"]
+        required_totals += ["final_atlas_exports", "atlas_remote_calls", "rival_replies"]
     required_totals += ["moved_requests"] * ("membership" in experiments and not options.kind)
     if "burst" in experiments and len(experiments["burst"].faults) >= 2 * len(ALL_FAULTS) and not options.kind:
         required_totals += [*OPERATION_TOTALS, "worker_faults"]

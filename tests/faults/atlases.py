@@ -12,6 +12,7 @@ from fedmatch.client import Client
 from fedmatch.errors import FedmatchError
 from fedmatch.site.atlas_export import load_atlas
 from tests.atlas.load import AtlasLoad
+from tests.atlas.rivals import RivalLoad
 from tests.faults.cluster import RecordedCluster, list_site_names
 from tests.faults.collector import collect_audit_log, list_data_files
 from tests.faults.experiment import ROUND_DEADLINE_SECONDS
@@ -28,6 +29,8 @@ ATLAS_FAULTS = tuple(
 MAP_NAME = "map"
 """Stands for the researcher's map among the names of the sites."""
 _DRAIN_SECONDS = 240.0
+_RIVAL_COUNT, _RIVALRY_SECONDS = 2, 60.0
+"""How many clients send competing commands, and for how long they use one name."""
 _SITES_WITH_WORKERS = ("protein-1", "rna-1")
 """These sites get remote workers after the references."""
 
@@ -120,21 +123,32 @@ def run_atlas_experiment(experiment, directory):
         def is_expired():
             return time.monotonic() > stop_time + _DRAIN_SECONDS
 
-        load = _Load(lambda: Client(cluster.directory), export_site, writer.write_event, sites, is_expired)
+        def get_rival_name():
+            rival_names.add(name := f"contested-{time.monotonic() // _RIVALRY_SECONDS:.0f}")
+            return name
+
+        def is_stopped():
+            return time.monotonic() > stop_time
+
+        arguments = lambda: Client(cluster.directory), export_site, writer.write_event, sites, is_expired
+        load, rivals, rival_names = _Load(*arguments), RivalLoad(*arguments), set()
         stop_time = time.monotonic()
         load.execute_references()
         injector.save_reference_state()
         start_remote_workers(cluster, [cluster.nodes[name] for name in _SITES_WITH_WORKERS], stack)
         stop_time = float("inf")
-        with ThreadPoolExecutor(experiment.concurrency) as executor:
+        with ThreadPoolExecutor(experiment.concurrency + _RIVAL_COUNT) as executor:
             futures = [
                 executor.submit(
-                    load.execute_plans,
-                    f"client-{index}",
-                    random.Random(f"{experiment.seed}/{index}"),
-                    lambda: time.monotonic() > stop_time,
+                    load.execute_plans, f"client-{index}", random.Random(f"{experiment.seed}/{index}"), is_stopped
                 )
                 for index in range(experiment.concurrency)
+            ]
+            futures += [
+                executor.submit(
+                    rivals.send_commands, name, get_rival_name, random.Random(f"{experiment.seed}/{name}"), is_stopped
+                )
+                for name in (f"rival-{index}" for index in range(_RIVAL_COUNT))
             ]
             try:
                 injector.inject_faults(experiment)
@@ -144,6 +158,9 @@ def run_atlas_experiment(experiment, directory):
             injector.confirm_withdrawals_until_exit(process)
         for future in futures:
             future.result()
+        stop_time = time.monotonic()
+        for name in sorted(rival_names):
+            rivals.complete_atlas(name)
         stop_time = time.monotonic()
         load.record_list()
         load.record_final_states({site.name: site.directory for site in cluster.list_nodes("site")})

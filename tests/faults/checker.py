@@ -62,6 +62,7 @@ def count_coverage(history):
         map_count = sum((event["event"], event.get("site")) == ("atlas-export", MAP_NAME) for event in events)
         totals = Counter(event["event"].replace("-", "_") for event in events)
         final_count = sum(bool(event["export"]) for event in history.list_events("client", "final-atlas-state"))
+        totals.update(rival_replies=sum("state" in event for event in history.list_events("client", "rival-reply")))
         totals.update(atlas_remote_calls=len(history.list_events("worker", "executed")))
         return totals + Counter(faults=len(history.faults), atlas_maps=map_count, final_atlas_exports=final_count)
     run_ids = {run_id for run_id, plan in history.plans.items() if not plan["is_reference"]}

@@ -7,6 +7,7 @@ from tests.faults.checks.atlases import (
     check_atlases_keep_their_promises,
     check_atlases_outlast_later_faults,
     check_audit_logs_list_every_atlas_release,
+    check_competing_commands_give_one_history,
 )
 from tests.faults.checks.privacy import check_only_participants_hear_of_a_run, check_sites_send_only_aggregates
 from tests.faults.history import History
@@ -52,6 +53,44 @@ def test_export_that_differs_from_its_reference_is_a_violation(index, fields, ex
     assert not find_atlas_violations(events)
     events[index] |= fields
     assert find_atlas_violations(events) == [f"version 1 of atlas repetition differs from its reference at {expected}"]
+
+
+def list_rival_events():
+    def create_reply(index, method, version, state):
+        fields = {"event": "rival-reply", "method": method, "start_time": 2 * index, "end_time": 2 * index + 1}
+        return fields | {"version": version, "state": state, "submitted_at": version, "runs": {"a": ["succeeded", 9]}}
+
+    calls = [("submit_atlas", 1, "running"), ("update_atlas", 2, "running"), *[("cancel_atlas", 2, "succeeded")] * 2]
+    events = [create_reply(index, *call) for index, call in enumerate(calls)]
+    events.append({"event": "rival-end", "version": 2, "exports": {SITE: [2, "labels", "axes"]}})
+    return [event | {"atlas": "contested", "time": 1.0} for event in events]
+
+
+@pytest.mark.parametrize(
+    ("index", "fields", "expected"),
+    [
+        (3, {"state": "cancelled"}, "changed outcome"),
+        (3, {"state": "paused"}, "changed outcome"),
+        (3, {"submitted_at": 3}, "forked version"),
+        (2, {"method": "update_atlas"}, "lost update"),
+        (3, {"version": 1, "submitted_at": 1}, "stale answer: version 1 after 2"),
+        (3, {"runs": {"a": ["paused", 0]}}, "stale answer: a run is paused"),
+        (3, {"error": "NotFoundError", "text": ""}, "does not find the atlas"),
+        (3, {"error": "InputError", "text": "exists already"}, "cancel_atlas has failed"),
+        (4, {"exports": {SITE: [1, "labels", "axes"]}}, "but the sites export"),
+        (4, {"event": "rival-export-refusal"}, "liveness"),
+    ],
+)
+def test_reply_that_contradicts_a_rival_is_a_violation(index, fields, expected):
+    def list_violations():
+        client = create_process("client", "client", events)
+        history = History([create_process("server-1", "server", []), client])
+        return "; ".join(check_competing_commands_give_one_history(history))
+
+    events = list_rival_events()
+    assert not list_violations()
+    events[index] |= fields
+    assert expected in list_violations()
 
 
 def test_atlas_that_stops_without_its_client_is_a_violation():

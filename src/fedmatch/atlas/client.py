@@ -25,6 +25,7 @@ from fedmatch.pki.signatures import read_identity, sign_message
 from fedmatch.protocol.atlas import (
     MAX_FEATURE_COUNT,
     AtlasHeader,
+    AtlasProgress,
     AtlasRecord,
     AtlasSettings,
     PopulationRequest,
@@ -190,8 +191,8 @@ class AtlasClient:
         datasets = plan.select_datasets(settings, visible, header.datasets)
         _check_named_sites(settings, header.settings, datasets)
         requests = plan.plan_requests(self._researcher, settings, datasets)
-        runs, is_complete = version.report.progress.runs, status.state == "succeeded"
-        kept_runs = [run for run in previous.runs if _is_run_usable(runs.get(run.run_id, RunProgress()), status)]
+        is_complete = status.state == "succeeded"
+        kept_runs = [run for run in previous.runs if _is_run_usable(version.report.progress, run.run_id, status)]
         reference_key = previous.key if is_complete and status.embedding == "complete" else header.reference_key
         record = plan.create_version(
             header.name,
@@ -364,9 +365,10 @@ def _combine_map_errors(status: AtlasStatus, errors: Mapping[str, FedmatchError]
     return type(next(iter(errors.values())))("; ".join([*causes, remedy]))
 
 
-def _is_run_usable(run: RunProgress, status: AtlasStatus) -> bool:
-    """The unfinished runs of a cancelled version are about to end as cancelled."""
-    return not run.notice and (run.state == "succeeded" if run.state else status.state != "cancelled")
+def _is_run_usable(progress: AtlasProgress, run_id: str, status: AtlasStatus) -> bool:
+    """The unfinished runs of a cancelled version, or of a revoked certificate, are about to end without a result."""
+    run, is_stopped = progress.runs.get(run_id, RunProgress()), status.state == "cancelled" or progress.obstacle
+    return not run.notice and (run.state == "succeeded" if run.state else not is_stopped)
 
 
 def _change_settings(

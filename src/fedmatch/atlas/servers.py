@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Mapping, Set
+from dataclasses import dataclass
 from functools import partial, reduce
 from itertools import chain
 from typing import Any, TypeVar
@@ -25,11 +26,16 @@ _CONFIRMATION_ATTEMPT_COUNT = 2
 _Reply = TypeVar("_Reply")
 
 
+@dataclass
+class _Call:
+    end_time: float
+    """Its deadline, until it has ended."""
+
+
 class AtlasServers:
     def __init__(self, pool: ServerPool, researcher: str) -> None:
         self._pool, self._key = pool, get_researcher_key(researcher)
-        self._overdue_servers: set[str] = set()
-        """The servers whose call was abandoned and has not ended since."""
+        self._abandoned_calls: dict[str, _Call] = {}
 
     def _get_groups(self) -> list[Group]:
         return self._pool.members.placement.get_quorum_groups(self._key)
@@ -39,8 +45,9 @@ class AtlasServers:
             return self._pool.post_request(server, request, reply_type, timeout_seconds, atlas_api.ATLAS_PATH)
         except NotFoundError as error:  # The endpoint itself never replies with 404.
             raise UnavailableError(describe_upgrade(f"server {server}")) from error
-        finally:
-            self._overdue_servers.discard(server)
+
+    def _is_overdue(self, server: str) -> bool:
+        return (call := self._abandoned_calls.get(server)) is not None and time.monotonic() < call.end_time
 
     def _ask_servers(
         self,
@@ -55,7 +62,7 @@ class AtlasServers:
 
         An overdue server is asked only if the others do not suffice, so a command waits for a hung one once.
         """
-        pool = self._pool
+        pool, calls = self._pool, dict[str, _Call]()
 
         def has_majorities() -> bool:
             return all(has_majority(replies.keys(), group) for group in self._get_groups())
@@ -65,14 +72,21 @@ class AtlasServers:
             cause = f"too many of the servers that hold your atlases have not answered: {names}"
             return describe_gap(replies) if has_majorities() else cause
 
+        def call_server(server: str, call: _Call) -> _Reply:
+            try:
+                return self._post_request(server, request, reply_type, timeout_seconds)
+            finally:
+                call.end_time = time.monotonic()
+
         def start_calls(servers: Set[str]) -> None:
             for server in sorted(servers):
-                race.start_call(server, partial(self._post_request, server, request, reply_type, timeout_seconds))
+                calls[server] = _Call(time.monotonic() + timeout_seconds)
+                race.start_call(server, partial(call_server, server, calls[server]))
 
         while True:
             placement, replies, errors = pool.members.placement, dict[str, _Reply](), list[FedmatchError]()
             holders, is_sufficient = placement.get_holders(self._key), False
-            race, deferred = Race[_Reply](is_concurrent=len(holders) > 1), holders & self._overdue_servers
+            race, deferred = Race[_Reply](is_concurrent=len(holders) > 1), frozenset(filter(self._is_overdue, holders))
             start_calls(holders - deferred)
             end_time = time.monotonic() + _GRACE_SECONDS if deferred else None
             while (ended := race.take_result(end_time)) or (deferred and not is_sufficient):
@@ -90,7 +104,7 @@ class AtlasServers:
                 if is_sufficient != (not find_gap()):  # A late reply can show a version with other sites.
                     is_sufficient = not is_sufficient
                     end_time = time.monotonic() + _GRACE_SECONDS if is_sufficient or deferred else None
-            self._overdue_servers.update(race.start_times)
+            self._abandoned_calls |= {server: calls[server] for server in race.start_times}
             if not replies and pool.members.placement is placement:
                 pool.fetch_membership(holders)
             if pool.members.placement is placement:
@@ -133,7 +147,7 @@ class AtlasServers:
         pool, errors = self._pool, list[FedmatchError]()
         reply_type: Any = atlas_api.SiteReply
         holders = pool.members.placement.get_holders(self._key)
-        for server in sorted(holders, key=lambda name: name in self._overdue_servers or pool.is_avoided(name)):
+        for server in sorted(holders, key=lambda name: self._is_overdue(name) or pool.is_avoided(name)):
             try:
                 reply: atlas_api.SiteReply = self._post_request(
                     server, atlas_api.RelayToSite(site, request), reply_type, _READ_SECONDS

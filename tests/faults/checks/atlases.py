@@ -1,6 +1,7 @@
 """The checks of the cluster `atlases`. No client plans its runs, so the checks that need a run's job do not apply."""
 
 from tests.atlas.load import find_atlas_violations
+from tests.atlas.rivals import find_rival_violations
 from tests.faults.checks import commits, outcomes, privacy, rounds
 from tests.faults.history import _LOSS_OF_BOTH_COPIES, CLOCK_TOLERANCE_SECONDS
 from tests.faults.recorder import ATLAS_AUDIT_KINDS
@@ -18,6 +19,10 @@ def check_atlases_keep_their_promises(history):
         return any(plan["time"] <= fault["end_time"] and fault["start_time"] <= export["time"] for fault in losses)
 
     return find_atlas_violations(list_atlas_events(history), is_reference_lost)
+
+
+def check_competing_commands_give_one_history(history):
+    return find_rival_violations([event for process in history.list_processes("client") for event in process.events])
 
 
 def check_atlases_outlast_later_faults(history):
@@ -47,6 +52,7 @@ def check_audit_logs_list_every_atlas_release(history):
 
 ATLAS_CHECKS = (
     check_atlases_keep_their_promises,
+    check_competing_commands_give_one_history,
     check_atlases_outlast_later_faults,
     check_audit_logs_list_every_atlas_release,
     privacy.check_sites_send_only_aggregates,

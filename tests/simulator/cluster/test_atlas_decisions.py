@@ -5,6 +5,7 @@ import itertools
 import time
 from collections import Counter
 from functools import partial
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 
 from fedmatch.atlas import decisions, plan
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.pki.authority import KEY_FILE, issue_node
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol.atlas import AtlasRecord, AtlasSettings
 from fedmatch.protocol.atlas_proposals import DECIDED_ROUND
@@ -20,10 +22,15 @@ from fedmatch.site.daemon.atlas_runs import AtlasRunner
 from fedmatch.site.governance.atlases import summarize_atlases
 from fedmatch.site.storage.atlases import list_atlas_parts
 from fedmatch.site.storage.records import list_site_records
-from tests.simulator.cluster import environment
-from tests.simulator.cluster.atlases import _export_site, simulate_rival_seed, simulate_without_shards
-from tests.simulator.cluster.consortium import SITES
-from tests.simulator.cluster.scenario import STEP_SECONDS
+from tests.simulator.cluster import atlases, environment
+from tests.simulator.cluster.atlases import (
+    _export_site,
+    patch_atlas_environment,
+    simulate_rival_seed,
+    simulate_without_shards,
+)
+from tests.simulator.cluster.consortium import SITES, simulate_consortium
+from tests.simulator.cluster.scenario import STEP_SECONDS, Scenario
 from tests.simulator.cluster.test_atlas_gates import get_layout
 from tests.simulator.cluster.test_atlas_quorums import SERVERS, cancel_at_one_server, complete_atlas, read_state
 from tests.simulator.method import ViolationError
@@ -153,8 +160,8 @@ def test_client_signs_no_transition_that_a_server_has_made_up(monkeypatch):
 
     async def execute_schedule(scenario):
         await submit_atlas(scenario)
-        with monkeypatch.context() as patch, pytest.raises(SignatureError):
-            patch.setattr(AtlasApi, "_create_view", add_cancellation)
+        with monkeypatch.context() as context, pytest.raises(SignatureError):
+            context.setattr(AtlasApi, "_create_view", add_cancellation)
             await get_status(scenario)
         await complete_atlas(scenario)
 
@@ -291,6 +298,22 @@ def test_revocation_does_not_undo_a_removal_at_absent_sites(monkeypatch):
     simulate_without_shards(execute_schedule, 3)
 
 
+def test_revoked_certificate_fails_an_unfinished_atlas_and_one_update_completes_it():
+    async def execute_schedule(scenario):
+        directory = scenario.consortium.directory
+        scenario.kill_nodes(SITES[0])
+        await submit_atlas(scenario)
+        scenario.consortium.revoke_node("researcher", [*SITES, *SERVERS])
+        (directory / KEY_FILE).unlink()
+        issue_node(directory / "authority", directory, "researcher", "researcher")
+        await scenario.restart_nodes(SITES[0])
+        assert await read_state(scenario) == "failed"
+        await scenario.call_client("update_atlas", "immune")
+        await complete_atlas(scenario)
+
+    simulate_without_shards(execute_schedule, 3)
+
+
 def test_late_cancellation_of_the_previous_release_changes_no_outcome():
     async def execute_schedule(scenario):
         client = scenario.consortium.create_client("client")._atlases
@@ -322,3 +345,20 @@ def test_command_waits_for_a_hung_server_once():
         assert await measure_commands(scenario, "second") < seconds + 3
 
     simulate_without_shards(execute_schedule, 3)
+
+
+@pytest.mark.xfail(strict=True, reason="an absent site that has the last copy of an atlas does not block its name")
+def test_name_whose_last_copy_is_at_absent_sites_is_not_used_again():
+    async def execute_schedule(consortium):
+        with patch_atlas_environment():
+            await asyncio.sleep(STEP_SECONDS)
+            await submit_atlas(scenario := Scenario(consortium), datasets=SITES[:2])
+            scenario.kill_nodes("server-1", *SITES[:2])
+            consortium.replace_disk("server-1")
+            await scenario.restart_nodes("server-1")
+            with pytest.raises(UnavailableError, match="an absent node may hold it"):
+                await scenario.call_client("submit_atlas", "immune", "other", datasets=sites[2:])
+
+    sites = (*SITES, "protein-2", "rna-3")
+    with patch.object(atlases, "SITES", sites):
+        simulate_consortium(execute_schedule, 0, 1, sites=sites)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fedmatch.errors import FedmatchError, InputError, UnavailableError
 from fedmatch.protocol import atlas_api, messages
-from fedmatch.protocol.atlas import get_decisions, get_researcher_key, split_key
+from fedmatch.protocol.atlas import get_researcher_key, split_key
 from fedmatch.replication.atlas_verifier import verify_atlas
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.server.atlases.alignment import AlignmentCoordinator
@@ -113,8 +113,7 @@ class AtlasApi:
                 raise InputError(f"the atlas names researcher {owner}, but {researcher} sent it")
         for record in records:
             await asyncio.to_thread(verify_atlas, self._verifier, record)
-            # Its runs arrive from the sites, unchecked.
-            if record.runs and record.key not in self._table.entries and not get_decisions(record).is_started:
+            if record.runs and record.key not in self._table.entries:  # Its runs arrive from the sites, unchecked.
                 run_count = sum(self._scheduler.members.is_holder(run.run_id) for run in record.runs)
                 check_capacity(self._scheduler, researcher, run_count)
         if request.progress:
@@ -124,6 +123,8 @@ class AtlasApi:
                 [replace(record, removed_at=time.time() if "remove" in record.actions else 0.0) for record in records]
             )
             await self.exchanger.exchange_parts(_WRITE_SECONDS)
+        if self._table.epoch != epoch:  # The sites may now equal a record that has lost the write.
+            raise UnavailableError(f"server {self._scheduler.name} has read its atlases again during the write")
         own = {self._scheduler.name: epoch}
         epochs = {record.key: self.exchanger.list_copy_epochs(record.key) | own for record in records}
         return atlas_api.AtlasStored(epochs, self._retired_sites)

@@ -55,15 +55,16 @@ class ProgressCollector:
         return self._table.epoch, [site for site in record.header.run_digests if self._exchanger.describe_absence(site)]
 
     def _is_poll_due(self, record: AtlasRecord) -> bool:
-        if (poll := self._polls.get(record.key)) is not None and poll.final_epoch == self._table.epoch:
+        poll = self._polls.get(record.key)
+        if record.signed_commands or (poll is not None and poll.final_epoch == self._table.epoch):
             return False
         is_due = poll is None or poll.due_time <= time.monotonic() or poll.state != self._get_state(record)
-        return is_due and get_decisions(record).is_active
+        return is_due and get_decisions(record).is_active and self._scheduler.members.is_holder(record.placement_key)
 
     async def poll_continuously(self) -> None:
         """Collect the end of each version without a client, and progress that this server has missed or lost."""
         while True:
-            for record in [entry.record for entry in self._table.entries.values() if not entry.record.signed_commands]:
+            for record in [entry.record for entry in self._table.entries.values()]:
                 if self._is_poll_due(record):
                     with suppress(FedmatchError):  # The scheduler reports a fault of the ledger.
                         await self.collect_report(record.key)
