@@ -232,14 +232,18 @@ def _print_batches(registration: "Registration") -> None:
 
 @app.command("detach-source", epilog="Example: fedmatch site detach-source pbmc --directory site")
 def detach_dataset_source(
-    name: Annotated[str, typer.Argument(help="The dataset's name.")], directory: NodeDirectory
+    name: Annotated[str, typer.Argument(help="The dataset's name.")],
+    directory: NodeDirectory,
+    path: Annotated[Path | None, typer.Option("--file", help="Detach only the batch that has this file.")] = None,
 ) -> None:
     """Keep a dataset as it was imported, and stop comparing it with its source files."""
     from fedmatch.site.migration.steps import load_migrated_layout
     from fedmatch.site.storage.source_check import detach_source
 
-    detach_source(load_migrated_layout(directory), name)
-    print(f"Dataset {name} no longer depends on its source. Make a new backup, which will include its cells.")
+    detach_source(load_migrated_layout(directory), name, path and make_absolute(path))
+    print(
+        f"Dataset {name} no longer depends on {path or 'its source'}. Make a new backup, which will include its cells."
+    )
 
 
 @app.command("export", epilog="Example: fedmatch site export RUN_ID --directory site --output result.h5ad")

@@ -89,12 +89,15 @@ def test_each_batch_takes_over_its_own_edits(steward, first):
 def test_new_donors_in_an_overwritten_file_replace_nobody(steward, first):
     batches = [first, create_cells(4, 3), create_cells(7, 3)]
     steward.add_files(path := steward.write_source(batches[1], "monthly.h5ad"), value_scale="counts")
-    with pytest.raises(InputError, match=f"another batch.*detach-source {NAME}"):
+    with pytest.raises(InputError, match=f"another batch.*detach-source {NAME} --file {path}`"):
         steward.add_files(steward.write_source(batches[2], path.name), value_scale="counts")
-    detach_source(steward.layout, NAME)
+    detach_source(steward.layout, NAME, path)
     steward.add_files(path, value_scale="counts")
     steward.assert_stored_cells(*batches)
     assert steward.read_labels(1) and steward.read_labels(2)
+    steward.write_source(first[1:])
+    with pytest.raises(InputError, match=r"first\.h5ad has changed"):
+        steward.read_labels()
 
 
 def test_batch_is_read_like_the_last_one(steward):
@@ -230,3 +233,27 @@ def test_repeated_batch_cannot_exclude_the_donors_of_another_one(steward, first)
         steward.prepare_files(path, metacell_count=25, exclusions=["donor=P0,P1,P2,P3"])
     steward.prepare_files(path, metacell_count=25)
     steward.assert_stored_cells(create_cells(0, 7))
+
+
+def test_further_exclusion_applies_to_every_batch_but_an_addition_drops_no_stored_cell(steward, capsys):
+    batches = [create_cells(0, 4), create_cells(4, 3), create_cells(7, 3)]
+    for cells in batches:
+        cells.obs["image"] = np.where(np.arange(len(cells)) < 10, "blurred", "sharp")
+    paths = [steward.write_source(cells, f"{index}.h5ad") for index, cells in enumerate(batches)]
+    steward.prepare_files(paths[0])
+    steward.add_files(paths[1], value_scale="counts")
+    with pytest.raises(InputError, match=r"--exclude image=blurred would also apply .*0\.h5ad"):
+        steward.add_files(paths[2], value_scale="counts", exclusions=["image=blurred"])
+    steward.prepare_files(paths[0], exclusions=["image=blurred"])
+    assert f"Left out 10 cell(s) of {paths[1]} by --exclude image=blurred." in capsys.readouterr().out
+    steward.add_files(paths[2], value_scale="counts", exclusions=["image=blurred"])
+    steward.assert_stored_cells(*(cells[10:] for cells in batches))
+    steward.assert_stored_cells(*batches[:2], index=1)
+
+
+def test_batch_without_the_column_of_a_later_exclusion_can_be_repeated_and_obeys_it_once_it_has_one(steward, first):
+    second = add_consent(create_cells(4, 4), "P7")
+    steward.add_files(steward.write_source(second, "second.h5ad"), value_scale="counts", exclusions=["consent=no"])
+    assert steward.prepare_files(steward.write_source(first[1:]), metacell_count=25).manifest.cell_count == 699
+    version = steward.prepare_files(steward.write_source(add_consent(first[1:].copy(), "P3")), metacell_count=25)
+    assert [item.donor for item in version.manifest.partitions] == ["P0", "P1", "P2", "P4", "P5", "P6"]

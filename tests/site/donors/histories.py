@@ -252,10 +252,10 @@ class History:
             options = ["--min-counts", 1] * step.has_option
             source = Source(self._create_directory(), first.layout, first.id_prefix, specimens, options)
             if step.path == "reused":
-                self._run_command("detach-source", dataset.name)
-                source.directory = last.directory
-                for item in dataset.sources:
-                    item.is_detached = True
+                options = () if self._old_environment else ("--file", last.directory)
+                with suppress(InputError):  # A withdrawal has emptied that batch, or a killed command has detached it.
+                    self._run_command("detach-source", dataset.name, *options)
+                source.directory, last.is_detached = last.directory, True
             dataset.sources.append(source)
         source.write_files()
         self._import_source(dataset, source, {"--add": []})

@@ -126,8 +126,9 @@ def test_known_cells_without_a_donor_column_are_refused(site, cohort):
         (slice(None, None, -1), slice(None, None, 3)),
     ],
 )
-def test_withdrawn_cells_with_fewer_features_and_other_names_are_a_question(site, cohort, rows, features):
-    cohort.X += np.random.default_rng(0).random(cohort.shape, np.float32)
+@pytest.mark.parametrize("has_ties", [True, False])
+def test_withdrawn_cells_with_fewer_features_and_other_names_are_a_question(site, cohort, rows, features, has_ties):
+    cohort.X += 1 if has_ties else np.random.default_rng(0).random(cohort.shape, np.float32)
     site.prepare_cells("blood", cohort, value_scale="intensities")
     site.withdraw_donor("blood", "P1")
     (site.directory / "blood.h5ad").unlink()

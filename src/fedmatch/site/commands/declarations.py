@@ -12,8 +12,10 @@ from fedmatch.datasets.sources.file_source import FileSource
 from fedmatch.datasets.sources.markers import describe_measurement
 from fedmatch.datasets.store.manifest import Batch, Manifest, Origin
 from fedmatch.errors import InputError
+from fedmatch.site.commands.stored_exclusions import format_exclusions
 from fedmatch.site.commands.versions import is_source_of
 from fedmatch.site.storage.catalog import Registration
+from fedmatch.site.storage.cells import get_manifest
 
 _INHERITED_FIELDS = (
     "layer",
@@ -85,11 +87,16 @@ def inherit_source_options(current: Registration, origin: Origin, *, is_addition
     exclusions = [item for item in stated if item.values]
     if is_addition:
         check_donor_exclusions(current.info.name, current.manifest, exclusions)
+    batches = current.manifest.batches if current.manifest else ()
+    models = [batch for batch in batches if is_source_of(origin, batch) and len(batches) > 1]
+    if models and not get_manifest(current).dropped_columns:
+        # A batch that was imported without a column need not get it. If it has now, the stored cells are checked.
+        columns = {*models[0].column_names, *models[0].unreadable_columns, current.options.donor_column}
+        columns.update(item.column for item in (*models[0].origin.options.exclusions, *options.exclusions))
+        inherited = tuple(item for item in inherited if item.column in columns)
     options = replace(
         options, exclusions=(*(InheritedExclusion(item.column, item.values) for item in inherited), *exclusions)
     )
-    batches = current.manifest.batches if current.manifest else ()
-    models = [batch for batch in batches if is_source_of(origin, batch) and len(batches) > 1]
     for batch in (models or list(batches[-1:] * is_addition))[:1]:
         fields = (key for key in _INHERITED_FIELDS if getattr(options, key) == getattr(SourceOptions(), key))
         options = replace(options, **{key: getattr(batch.origin.options, key) for key in fields})
@@ -99,15 +106,14 @@ def inherit_source_options(current: Registration, origin: Origin, *, is_addition
 def describe_exclusions(options: SourceOptions, cells: CellSource) -> list[str]:
     if not (options.exclusions and isinstance(cells, FileSource)):
         return []
-    words = [f"--exclude {item.column}={','.join(item.values)}" for item in _merge_exclusions(options.exclusions)]
+    words = [format_exclusions(_merge_exclusions(options.exclusions))]
     words += [f"--min-counts {options.min_counts}"] * bool(options.min_counts)
     return [f"Left out {cells.details.get('excluded cells', 0)} cell(s) by {' '.join(words)}."]
 
 
-def record_exclusions(manifest: Manifest, options: SourceOptions) -> Manifest:
-    return replace(
-        manifest, exclusions=_merge_exclusions(item for item in options.exclusions if not item.is_withdrawal)
-    )
+def record_exclusions(manifest: Manifest, current: Registration | None, options: SourceOptions) -> Manifest:
+    exclusions = (*(list_exclusions(current) if current else ()), *options.exclusions)
+    return replace(manifest, exclusions=_merge_exclusions(item for item in exclusions if not item.is_withdrawal))
 
 
 def _list_measurements(batch: Batch) -> dict[tuple[str, str], tuple[str, str]]:

@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.sources.annotations import InheritedExclusion
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.datasets.sources.scale import AmbiguousScaleError
@@ -22,6 +23,7 @@ from fedmatch.site.commands.declarations import (
     record_exclusions,
 )
 from fedmatch.site.commands.imports import Staging, restore_cells
+from fedmatch.site.commands.stored_exclusions import check_added_exclusions, drop_excluded_cells
 from fedmatch.site.commands.versions import (
     check_added_persons,
     create_name_error,
@@ -147,8 +149,15 @@ def _combine_with_current(
         _restore_other_batches(layout, staging, current, earlier, indices)
         manifest, index = insert_batch(staging, name, earlier, plan.manifest, indices, is_addition)
         check_donor_exclusions(name, manifest, plan.options.source.exclusions)
-        check_measurements(name, manifest.batches[:index] + manifest.batches[index + 1 :], batch)
-        plan = replace(plan, manifest=admission.label_partitions(manifest, [manifest.batches[index]]))
+        check_measurements(name, others := manifest.batches[:index] + manifest.batches[index + 1 :], batch)
+        if is_addition:
+            stated = [item for item in plan.options.source.exclusions if not isinstance(item, InheritedExclusion)]
+            check_added_exclusions(staging, name, replace(manifest, batches=others), stated)
+        results = [drop_excluded_cells(staging, name, manifest, item) for item in manifest.batches]
+        admission.notes += [note for _, notes in results for note in notes]
+        manifest = replace(manifest, batches=tuple(item for item, _ in results))
+        imported = manifest.batches[index]
+        plan = replace(plan, manifest=admission.label_partitions(manifest, [imported]), imported_batch=imported)
         if index:
             if indices and not is_addition:
                 changes = list_omitted_options(earlier.batches[index].origin.options, plan.options.source)
@@ -198,7 +207,7 @@ def plan_import(
         feature_names=combined.feature_names if combined else None,
         earlier_cell_count=combined.cell_count if combined else 0,
     )
-    imported = record_exclusions(_import_with_known_scale(current, import_source), options.source)
+    imported = record_exclusions(_import_with_known_scale(current, import_source), current, options.source)
     imported = replace(imported, dropped_columns=tuple(sorted({*earlier_patterns, *dropped_columns})))
     imported = admission.label_partitions(imported, imported.batches)
     plan = Plan(source, options, imported, imported.batches[0])

@@ -23,6 +23,7 @@ from fedmatch.site.storage.catalog import Registration
 from fedmatch.site.storage.datasets import open_dataset, read_withdrawn_rows
 from fedmatch.site.storage.generations import is_superseded
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.source_check import format_detach_command
 
 _HASHES_PER_SEARCH = 2**20
 _OPTION_NAMES = {
@@ -175,13 +176,17 @@ def _select_name_prefix(staging: Staging, name: str, manifest: Manifest, index: 
     raise InputError(f"dataset {name} already has cells with the source's names, also after any prefix; rename them")
 
 
+def _format_remedy(name: str, earlier: Manifest, batch: Batch) -> str:
+    return format_detach_command(name, len(earlier.batches), batch.origin.files[0].path)
+
+
 def _check_addition(name: str, earlier: Manifest, batch: Batch, indices: Collection[int]) -> None:
     """An addition replaces only an earlier addition of the same cells, and so never drops any."""
     for index, old in ((index, earlier.batches[index]) for index in indices):
         if index and list_values_digests([old]) <= list_values_digests([batch]):
             continue
         if is_source_of(batch.origin, old):
-            remedy = f"If the file now has other cells, first run `fedmatch site detach-source {name}`"
+            remedy = f"If the file now has other cells, first run {_format_remedy(name, earlier, old)}"
         else:
             remedy = f"If only the cell names are equal, by chance, pass --unrelated-to {name}"
         raise InputError(
@@ -205,10 +210,10 @@ def insert_batch(
     elif not indices:
         raise create_name_error(name)
     batches = [item for index, item in enumerate(earlier.batches) if index not in indices]
-    if any(is_source_of(batch.origin, item) for item in batches):
+    for other in (item for item in batches if is_source_of(batch.origin, item)):
         raise InputError(
             f"a file of this source has given dataset {name} another batch, whose edits would then be missed; give the "
-            f"new files other names and put the earlier ones back, or first run `fedmatch site detach-source {name}`"
+            f"new files other names and put the earlier ones back, or first run {_format_remedy(name, earlier, other)}"
         )
     index = min(indices, default=len(batches))
     batches.insert(index, replace(batch, name_prefix=earlier.batches[index].name_prefix if indices else ""))

@@ -276,11 +276,8 @@ class DonorAdmission:
     def list_lacking_ids(self) -> list[DonorId]:
         """Return the persons of the current version who have not withdrawn, and have no cell in the new one."""
         key, registry = (self._name, self._current.info.digest if self._current else ""), self._registry
-        old, new = (
-            registry.find_persons(item for donor in attribution.donors.values() for item in donor.owner_ids)
-            for attribution in (registry.attributions.get(key, self._attribution), self._attribution)
-        )
-        return sorted(old - new - registry.withdrawn_persons)
+        old = registry.list_remaining_persons(registry.attributions.get(key, self._attribution))
+        return sorted(old - registry.list_remaining_persons(self._attribution))
 
     def is_returned(self, withdrawal: DatasetWithdrawal) -> bool:
         """Return whether a correction has given the erased cells to a person who has not withdrawn."""

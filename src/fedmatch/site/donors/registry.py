@@ -129,6 +129,11 @@ class Registry:
         attributions = (item for item in self.attributions.values() if item.dataset_name == dataset_name)
         return sorted(attributions, key=lambda item: item.digest == current_digest)
 
+    def list_remaining_persons(self, attribution: Attribution) -> frozenset[DonorId]:
+        """Return the persons with a cell that no withdrawal erases, also none of a pool."""
+        donors = (donor for donor in attribution.donors.values() if not self.has_withdrawn_person(donor.owner_ids))
+        return self.find_persons(item for donor in donors for item in donor.owner_ids)
+
     def select_donors(self, attribution: Attribution, persons: frozenset[DonorId]) -> dict[str, Donor]:
         """Return the donors whose cells include those of one of `persons`."""
         return {

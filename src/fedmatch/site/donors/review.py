@@ -142,14 +142,19 @@ class CopyReview:
         for key, attribution in registry.attributions.items():
             for value, donor in attribution.donors.items() if key[0] not in self._unrelated_names else ():
                 holders[donor.names_digest].append((*key, value, registry.find_persons(donor.owner_ids)))
-        copies = []
+        copies, identified = [], set(self._unchanged_indices)
+        identified.update(
+            copy.donor_index
+            for copy in self._copies
+            if copy.is_erased and copy.is_exact and not self._is_conflict(copy)
+        )
         for index, (item, names_digest) in enumerate(zip(self._ids, self._source.names_digests, strict=False)):
             persons, is_withdrawn = registry.find_persons([item]), registry.has_withdrawn_person([item])
             agreeing_names = {name for name, *_, owners in holders[names_digest] if owners & persons}
             copies += [
                 _NameCopy(index, name, digest, value)
                 for name, digest, value, owners in holders[names_digest]
-                if index not in self._unchanged_indices and name not in agreeing_names
+                if index not in identified and name not in agreeing_names
                 if (name, digest, value) not in found and not (is_withdrawn and owners <= registry.withdrawn_persons)
             ]
         return copies

@@ -3,48 +3,36 @@
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import pairwise, product
+from functools import partial
+from itertools import pairwise
 
 import numpy as np
-from msgspec.structs import replace
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.annotations import find_excluded_codes
 from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.datasets.verified import DamagedDatasetError
-from fedmatch.errors import InputError
 from fedmatch.site.commands.declarations import list_exclusions
+from fedmatch.site.commands.stored_exclusions import find_excluded_cells
 from fedmatch.site.commands.versions import has_same_files
 from fedmatch.site.donors.records import DonorId
 from fedmatch.site.donors.registry import Registry, read_registry
 from fedmatch.site.donors.rows import read_row_donors
 from fedmatch.site.storage.catalog import Registration, list_all_registrations, list_registrations
-from fedmatch.site.storage.cells import open_cells
+from fedmatch.site.storage.cells import get_manifest, open_cells
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout
 
 
 def _describe_excluded_cells(layout: SiteLayout, current: Registration) -> Iterator[str]:
-    name, manifest = current.info.name, current.manifest
-    for batch, exclusion in product(manifest.batches if manifest else (), list_exclusions(current)):
-        applied = {
-            value
-            for item in batch.origin.options.exclusions
-            if item.column == exclusion.column
-            for value in item.values
-        }
-        exclusion = replace(exclusion, values=tuple(value for value in exclusion.values if value not in applied))
-        if not (manifest and exclusion.values):
-            continue
-        with suppress(InputError, DamagedDatasetError):  # The column is not stored, or has its own finding.
-            partitions = tuple(replace(item, person_key=None) for item in batch.partitions)
-            with open_cells(layout, name, replace(manifest, batches=(replace(batch, partitions=partitions),))) as cells:
-                column = cells.read_column(exclusion.column)
-            if count := np.isin(column.codes, find_excluded_codes(column, exclusion, allows_absent=True)).sum():
+    name, manifest, exclusions = current.info.name, current.manifest, list_exclusions(current)
+    for batch in manifest.batches if manifest else ():
+        with suppress(DamagedDatasetError):  # That has its own finding.
+            masks = find_excluded_cells(partial(open_cells, layout, name), get_manifest(current), batch, exclusions)
+            for exclusion, mask in masks.items():
                 yield (
-                    f"dataset {name} has {count:,} cells from {batch.origin.path} although it excludes "
-                    f"{exclusion.column}={','.join(exclusion.values)}. Repeat `fedmatch site prepare` for that source, "
-                    "and remove the runs and versions that must not have them"
+                    f"dataset {name} has {np.count_nonzero(mask):,} cells from {batch.origin.path} although it "
+                    f"excludes {exclusion.column}={','.join(exclusion.values)}. Repeat `fedmatch site prepare` for "
+                    "that source, and remove the runs and versions that must not have them"
                 )
 
 
@@ -65,14 +53,11 @@ def _describe_detached_batches(current: Registration) -> Iterator[str]:
 
 def _describe_dropped_donors(registry: Registry, current: Registration) -> Iterator[str]:
     attributions = [registry.attributions.get((item.info.name, item.info.digest)) for item in current.list_versions()]
-    persons = [
-        registry.find_persons(key for donor in item.donors.values() for key in donor.owner_ids) if item else frozenset()
-        for item in attributions
-    ]
+    persons = [registry.list_remaining_persons(item) if item else frozenset() for item in attributions]
     dropped = set[DonorId]()
     for (old, new), successor in zip(pairwise(persons), attributions[1:], strict=True):
         if successor and not any(donor.cell_count for donor in successor.donors.values()):  # It has printed no note.
-            dropped |= old - new - persons[-1] - registry.withdrawn_persons
+            dropped |= old - new - persons[-1]
     if dropped:
         yield (
             f"only superseded versions of dataset {current.info.name} have the donors "

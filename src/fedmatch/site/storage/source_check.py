@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shlex
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from itertools import compress
@@ -38,13 +39,11 @@ def _is_present(file: SourceFile) -> bool:
 
 
 @contextmanager
-def _explain_read_error(name: str) -> Iterator[None]:
+def _explain_read_error(detach_command: str) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        remedy = (
-            f"make it readable for the site's user, or end the comparison with `fedmatch site detach-source {name}`"
-        )
+        remedy = f"make it readable for the site's user, or end the comparison with {detach_command}"
         raise convert_read_error(error, f"cannot compare the source with its import: {error}; {remedy}") from error
 
 
@@ -66,12 +65,13 @@ def _has_imported_content(layout: SiteLayout, file: SourceFile) -> bool:
 def check_source_is_unchanged(layout: SiteLayout, version: Registration) -> None:
     """Raise `InputError` if a source file or a sample sheet of `version` has other bytes, or cannot be reached."""
     for file in (file for origin in version.list_origins() for file in origin.files):
-        with _explain_read_error(version.info.name):
+        command = format_detach_command(version.info.name, len(version.list_origins()), file.path)
+        with _explain_read_error(command):
             if _exists(Path(file.path), file.mount_point) and not _has_imported_content(layout, file):
                 raise InputError(
                     f"{file.path} has changed since it was imported as dataset {version.info.name}. Repeat `fedmatch "
                     "site prepare`, without --add, to take over the edits, or keep the imported cells with "
-                    f"`fedmatch site detach-source {version.info.name}`"
+                    f"{command}"
                 )
 
 
@@ -80,7 +80,7 @@ def check_source_is_imported(version: Registration) -> None:
     name, origin = version.info.name, version.list_origins()[0]
     if version.manifest is None and origin.path and not version.is_detached:
         paths = [Path(origin.path, sample.path) for sample in origin.options.samples] or [Path(origin.path)]
-        with _explain_read_error(name):
+        with _explain_read_error(format_detach_command(name, 1, origin.path)):
             if any(map(_exists, paths)):
                 raise InputError(
                     f"{origin.path} has changed since an earlier release prepared it as dataset {name}, or could not "
@@ -141,17 +141,28 @@ def detach_batch(batch: Batch) -> Batch:
     return replace(batch, origin=replace(batch.origin, files=()))
 
 
-def detach_source(layout: SiteLayout, name: str) -> None:
-    """End the comparison for every version of the dataset `name`. The store then holds the only known copy."""
+def format_detach_command(name: str, batch_count: int, path: str | Path) -> str:
+    """Return the command that ends the comparison with `path`, and with the files of no other batch."""
+    return f"`fedmatch site detach-source {name}{f' --file {shlex.quote(str(path))}' * (batch_count > 1)}`"
+
+
+def detach_source(layout: SiteLayout, name: str, path: Path | None = None) -> None:
+    """End the comparison for every version of the dataset `name`. The store then holds the only known copy.
+
+    With `path`, that concerns only the batches that are compared with this file, or with files in this directory.
+    """
+
+    def is_selected(batch: Batch) -> bool:
+        return path is None or any(Path(file.path).is_relative_to(path) for file in batch.origin.files)
 
     def detach_batches(version: Registration, manifest: Manifest) -> Manifest:
-        return (
-            replace(manifest, batches=tuple(map(detach_batch, manifest.batches)))
-            if version.info.name == name
-            else manifest
-        )
+        batches = tuple(detach_batch(item) if is_selected(item) else item for item in manifest.batches)
+        return replace(manifest, batches=batches) if version.info.name == name else manifest
 
-    if find_registration(layout, name).manifest is None:
+    if (manifest := find_registration(layout, name).manifest) is None:
         with lock_datasets(layout):
             write_registration(layout, replace(find_registration(layout, name), is_detached=True))
+    elif not any(map(is_selected, manifest.batches)) and path:
+        paths = sorted({file.path for batch in manifest.batches for file in batch.origin.files})
+        raise InputError(f"dataset {name} is not compared with {path}, but with {', '.join(paths[:5]) or 'no file'}")
     edit_manifests(layout, detach_batches)

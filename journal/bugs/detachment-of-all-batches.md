@@ -1,0 +1,9 @@
+# Reusing one file name ended the comparison for every batch
+
+- **Found by** an independent test of the rules for imports, before their release.
+- **Symptom.** After the advised `site detach-source`, a corrected id in the first batch's file no longer stopped a
+  withdrawal.
+- **Cause.** The command knew only whole datasets.
+- **Fix.** `--file` selects the batch, and every refusal that concerns one of several batches names it.
+- **Tests.** `tests/site/commands/test_additions.py`.
+- **Cost.** None.

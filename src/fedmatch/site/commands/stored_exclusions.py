@@ -1,0 +1,68 @@
+"""Applies a name's exclusions to the batches that were imported before those were stated."""
+
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from functools import partial
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.sources.annotations import count_codes, find_excluded_codes
+from fedmatch.datasets.sources.base import Exclusion
+from fedmatch.datasets.store.manifest import Batch, Manifest
+from fedmatch.datasets.store.reader import StoredCells
+from fedmatch.datasets.store.writer import Donors
+from fedmatch.errors import InputError
+from fedmatch.site.commands.imports import Staging
+from fedmatch.site.commands.partitions import repartition_batch
+
+
+def format_exclusions(exclusions: Iterable[Exclusion]) -> str:
+    return " ".join(f"--exclude {item.column}={','.join(item.values)}" for item in exclusions)
+
+
+def find_excluded_cells(
+    open_cells: Callable[[Manifest], StoredCells], manifest: Manifest, batch: Batch, exclusions: Iterable[Exclusion]
+) -> dict[Exclusion, Array]:
+    """Return a mask of the cells of `batch` for each exclusion that its import lacked, and that names some."""
+    applied = {(item.column, value) for item in batch.origin.options.exclusions for value in item.values}
+    partitions, masks = tuple(replace(item, person_key=None) for item in batch.partitions), {}
+    for item in exclusions:
+        if values := tuple(value for value in item.values if (item.column, value) not in applied):
+            exclusion = Exclusion(item.column, values)
+            with (
+                suppress(InputError),
+                open_cells(replace(manifest, batches=(replace(batch, partitions=partitions),))) as cells,
+            ):
+                column = cells.read_column(item.column)  # It raises if the batch has not stored the column.
+                masks[exclusion] = np.isin(column.codes, find_excluded_codes(column, exclusion, allows_absent=True))
+    return {exclusion: mask for exclusion, mask in masks.items() if mask.any()}
+
+
+def check_added_exclusions(staging: Staging, name: str, earlier: Manifest, exclusions: Iterable[Exclusion]) -> None:
+    """An addition drops no cell by an option that may have been meant for its own files."""
+    for batch in earlier.batches:
+        if masks := find_excluded_cells(partial(staging.open_cells, name), earlier, batch, exclusions):
+            raise InputError(
+                f"{format_exclusions(masks)} would also apply to the cells that dataset {name} has from "
+                f"{batch.origin.path}. To leave them out, first repeat `fedmatch site prepare` for that source with "
+                "this option. To keep them, delete the rows from the added files instead"
+            )
+
+
+def drop_excluded_cells(staging: Staging, name: str, manifest: Manifest, batch: Batch) -> tuple[Batch, list[str]]:
+    """Return `batch` without the cells that `manifest` excludes, and a note if it had any."""
+    if not (masks := find_excluded_cells(partial(staging.open_cells, name), manifest, batch, manifest.exclusions)):
+        return batch, []
+    is_excluded = np.logical_or.reduce(list(masks.values()))
+    note = f"Left out {np.count_nonzero(is_excluded):,} cell(s) of {batch.origin.path} by {format_exclusions(masks)}."
+    if is_excluded.all():
+        raise InputError(f"{format_exclusions(masks)} leaves no cell of {batch.origin.path}, a batch of dataset {name}")
+    with staging.open_cells(name, replace(manifest, batches=(batch,))) as cells:
+        indices = np.where(is_excluded, -1, cells.get_partition_indices())
+    is_kept = count_codes(indices, len(batch.partitions)) > 0
+    values = [item.donor for item, has_cells in zip(batch.partitions, is_kept, strict=True) if has_cells]
+    positions = np.append(np.cumsum(is_kept) - 1, -1).astype(np.int32)
+    reduced = repartition_batch(staging, name, manifest, batch, Donors(values, positions[indices]))
+    return replace(reduced, origin=replace(reduced.origin, interpretation=None)), [note]
