@@ -65,9 +65,10 @@ def test_export_warns_of_an_inconclusive_run_of_other_datasets(cluster, client):
 
 
 def test_version_has_the_labels_of_one_import(cluster, client, tmp_path):
-    def import_labels(prefix):
+    def import_labels(prefix, **other_columns):
         cells = source.copy()
         cells.obs["label"] = prefix + cells.obs["label"].astype(str)
+        cells.obs = cells.obs.assign(**other_columns)
         cells.write_h5ad(path)
         previous = client.list_datasets().get("rna-1/edited")
         register_dataset(layout, "edited", str(path), options, thread_count=1)
@@ -81,6 +82,9 @@ def test_version_has_the_labels_of_one_import(cluster, client, tmp_path):
         import_labels("old ")
         client.submit_atlas("labels", "label", datasets=["protein-1", "rna-1/edited"], labels_from="rna")
         (run,) = complete_atlas(client, "labels").runs
+        expected = client.load_atlas_map("labels").obs
+        import_labels("old ", note="unrelated")
+        assert client.load_atlas_map("labels").obs.equals(expected)
         import_labels("new ")
         with pytest.raises(InputError, match=r"annotations of dataset edited have changed .* `fedmatch atlas update`"):
             client.load_atlas_map("labels")

@@ -12,12 +12,12 @@ from fedmatch.errors import FedmatchError, NotFoundError
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import messages
 from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, AtlasRun, RunProgress, get_decisions, get_run_progress
-from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRecord
 from fedmatch.site.daemon.atlas_releases import AtlasSender
 from fedmatch.site.daemon.atlas_runs import ALIGNMENT, AtlasRunner
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.links import ServerLink
+from fedmatch.site.daemon.registry import ChangedColumnError
 from fedmatch.site.storage.atlases import create_alignment_store
 from fedmatch.site.storage.layout import SiteLayout
 
@@ -96,18 +96,21 @@ class AtlasHandler:
             _LOGGER.error("cannot read or write an atlas: %s", error)
             return messages.Rejected("unavailable", "a disk operation failed")
 
-    def _read_run_progress(self, run: AtlasRun, record: RunRecord) -> RunProgress:
+    def _read_run_progress(self, atlas: AtlasRecord, run: AtlasRun, record: RunRecord) -> RunProgress:
         progress, site = get_run_progress(run, record), self._host.site
         is_sent = progress.has_labels or get_run_progress(run, record, run.request.get_partner(site)).has_labels
         if record.has_result and not is_sent and (digest := run.get_annotation_digest(site)):
-            with suppress(FedmatchError, RejectionError):  # An absent dataset may return.
-                cause = self._host.registry.describe_changed_annotations(run.request, digest)
-                return replace(progress, obstacle=cause and f"at site {site} {cause}")
+            column = atlas.header.settings.get_label_column(site, run.request.get_side(site))
+            with suppress(FedmatchError):  # An absent dataset may return.
+                try:
+                    self._host.registry.check_annotations(run.request, column, digest)
+                except ChangedColumnError as error:
+                    return replace(progress, obstacle=f"at site {site} {error}")
         return progress
 
     def _read_progress(self, record: AtlasRecord) -> AtlasProgress:
         runs = {run.run_id: run for run in record.runs}
         run_records = self._host.ledger.read_records(list(runs))
-        progress = {item.run_id: self._read_run_progress(runs[item.run_id], item) for item in run_records}
+        progress = {item.run_id: self._read_run_progress(record, runs[item.run_id], item) for item in run_records}
         alignment = self._alignments.read_file(record.key)
         return AtlasProgress(record.key, progress, {self._host.site: alignment.digest} if alignment else {})

@@ -5,6 +5,7 @@
 
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -57,6 +58,7 @@ class _Sources(NamedTuple):
     """The request and the recipient's key, unless the atlas has signed them in advance."""
     has_scores: bool
     """Whether the release holds or derives from the latent scores of the runs."""
+    column: str
     annotation_digest: str
     part: AtlasRecord | None
 
@@ -94,7 +96,7 @@ class OriginChecks:
             if not origin.has_result:
                 self.parts.check_run(origin.run_id)
         else:
-            await self.state.call_in_thread(self.check_release, origin)
+            await self.state.call_in_thread(partial(self.check_release, origin, is_computed=True))
         if rejection := self.find_catch_up_rejection():
             raise RejectionError(rejection.kind, rejection.reason)
 
@@ -118,15 +120,17 @@ class OriginChecks:
                 statements.append(release.signed_release)
             else:  # Only an atlas signs a request before the run has its final version.
                 part = self.parts.find_transfer_part(release.signed_release)
-            return _Sources([request.run_id], statements, has_scores, request.annotation_digest, part)
+            column = KINDS[request.kind].get_column(request) or ""
+            return _Sources([request.run_id], statements, has_scores, column, request.annotation_digest, part)
         part = self.parts.read_active_part(release.dataset.key)
         runs = part.group_dataset_runs(self.site)[release.dataset.name]
         run_ids = [run.run_id for run in runs]
         if isinstance(release, PlainSummary):
-            return _Sources(run_ids, [], True, "", part)
-        return _Sources(run_ids, [release.signed_key], True, runs[0].get_annotation_digest(self.site), part)
+            return _Sources(run_ids, [], True, "", "", part)
+        annotation_digest = runs[0].get_annotation_digest(self.site)
+        return _Sources(run_ids, [release.signed_key], True, release.dataset.label_column, annotation_digest, part)
 
-    def check_release(self, release: _Release) -> None:
+    def check_release(self, release: _Release, *, is_computed: bool = False) -> None:
         """It reads no content, so it can also precede the computation."""
         sources = self._list_sources(release)
         for statement in sources.statements:
@@ -145,4 +149,6 @@ class OriginChecks:
                     "refused", f"run {run_id} is inconclusive, and the policy lacks accept_inconclusive = true"
                 )
             if sources.annotation_digest and run_id == sources.run_ids[0]:  # The runs have one dataset.
-                self.registry.check_annotations(record.request, sources.annotation_digest)
+                is_equal = self.registry.check_annotations(record.request, sources.column, sources.annotation_digest)
+                if is_computed and not is_equal:
+                    raise RejectionError("busy", "the annotations were imported again during the computation")

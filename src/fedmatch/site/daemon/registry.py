@@ -14,7 +14,6 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Catalog, DatasetInfo
 from fedmatch.protocol.records import RunRecord, RunRequest
 from fedmatch.protocol.spec import MIN_LINK_COUNT, Side, Spec
-from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.daemon.cell_integrity import CellMonitor
 from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
 from fedmatch.site.daemon.integrity import IntegrityMonitor
@@ -24,6 +23,7 @@ from fedmatch.site.governance.policy import Policy, Rules, load_policy
 from fedmatch.site.governance.policy_edits import audit_policy
 from fedmatch.site.migration.blocks import describe_block
 from fedmatch.site.storage.catalog import Registration, find_run_registration, list_catalog_inputs, list_registrations
+from fedmatch.site.storage.columns import ColumnStore, compute_annotation_digest
 from fedmatch.site.storage.datasets import get_unpublished_directory, list_unpublished_digests
 from fedmatch.site.storage.layout import SiteLayout
 
@@ -36,11 +36,8 @@ def _round_cell_count(cell_count: int) -> int:
     return cell_count - cell_count % int(10 ** max(len(str(cell_count)) - 2, 0))
 
 
-def _compute_annotation_digest(version: Registration) -> str:
-    """A file of the cell store is named after its content. Empty until the source of an old dataset is imported."""
-    return (
-        compute_digest(" ".join(sorted(version.manifest.list_file_names())).encode())[:16] if version.manifest else ""
-    )
+class ChangedColumnError(RejectionError):
+    """The labels that a version of an atlas has pinned are no longer available."""
 
 
 class DatasetRegistry:
@@ -145,7 +142,7 @@ class DatasetRegistry:
                     linkable_features=features,
                     marker_genes={marker: genes for marker, genes in info.marker_genes.items() if marker in features},
                     released_labels=rules.released_labels,
-                    annotation_digest=_compute_annotation_digest(item),
+                    annotation_digest=compute_annotation_digest(item),
                     floors=(item.options.min_metacell_size, item.options.min_metacell_donors),
                 )
             )
@@ -181,20 +178,24 @@ class DatasetRegistry:
             if self._catalog_changes.poll_paths():
                 self._registrations = list_registrations(self._layout)
 
-    def describe_changed_annotations(self, request: RunRequest, annotation_digest: str) -> str | None:
-        """Return None unless the run's dataset has other annotations than those that an atlas has pinned."""
-        self._reload_changed_catalog()
-        if _compute_annotation_digest(registration := self.find_registration(request)) == annotation_digest:
-            return None
-        return (
-            f"the annotations of dataset {registration.info.name} have changed since this version of the atlas; "
-            "run `fedmatch atlas update`"
-        )
+    def check_annotations(self, request: RunRequest, column: str, annotation_digest: str) -> bool:
+        """Raise `ChangedColumnError` if `column` may differ from that of the import which an atlas has pinned.
 
-    def check_annotations(self, request: RunRequest, annotation_digest: str) -> None:
-        """Raise `RejectionError` unless the run's dataset still has the annotations that an atlas has pinned."""
-        if cause := self.describe_changed_annotations(request, annotation_digest):
-            raise RejectionError("failed", cause)
+        Return False if no job has read the column of the present import yet.
+        """
+        self._reload_changed_catalog()
+        version = self.find_registration(request)
+        if (current_digest := compute_annotation_digest(version)) == annotation_digest:
+            return True
+        store = ColumnStore(self._layout, version.info.digest, version.info.name)
+        pinned, current = (store.read_value_digest(column, digest) for digest in (annotation_digest, current_digest))
+        if pinned is None or current not in (None, pinned):
+            raise ChangedColumnError(
+                "failed",
+                f"the annotations of dataset {version.info.name} have changed since this version of the atlas; "
+                "run `fedmatch atlas update`",
+            )
+        return current is not None
 
     def check_not_superseded(self, request: RunRequest) -> None:
         """Raise `RejectionError` for a new run that was planned with an outdated catalog."""

@@ -55,7 +55,7 @@ SECRETS = StoredKind("secrets", _ALL, "commands", CONTENT_VERSION, "never", True
 """The third copy lets the site prepare its datasets again after the loss of both disks."""
 CATALOG = StoredKind("catalog", ("node", "mirror"), "commands", 5, "dataset", True, "[!.]*.json")
 COLUMNS = StoredKind("columns", _ALL, "site", CONTENT_VERSION, "dataset", True, "[0-9a-f]*/[dm]*")
-"""For each dataset digest, `donors` and the `masks-*` of its filters."""
+"""For each dataset digest, `donors`, the `masks-*` of its filters and the `digest-*` of its atlases' columns."""
 RECORDS = StoredKind("records", ("mirror",), "site", CONTENT_VERSION, "never", True, description="run records")
 """The ledger has the other copy."""
 AUDIT = StoredKind("audit", _BOTH, "site", 1, "never", True, "*.jsonl", "audit segments")

@@ -1,8 +1,8 @@
 """What a site keeps of a dataset's annotation columns.
 
-The masks of a filter, and the donors of a dataset of format version 1, cannot be recomputed once the source has been
-edited. A replay after the loss of both disks needs them, so the node directory has a third copy. The labels of a column
-are only cached, until the source changes, and so are the features' profiles.
+The masks of a filter, the digest of an atlas's column, and the donors of a dataset of format version 1 cannot be
+recomputed once the source has been edited. A replay after the loss of both disks needs them, so the node directory has
+a third copy. The labels of a column are only cached, until the source changes, and so are the features' profiles.
 """
 
 from pathlib import Path
@@ -16,6 +16,7 @@ from fedmatch.releases.interfaces import LabelledColumn
 from fedmatch.site.state import kinds
 from fedmatch.site.state.blobs import MirroredStore, create_content_store
 from fedmatch.site.state.content import read_content, write_content
+from fedmatch.site.storage.catalog import Registration
 from fedmatch.site.storage.layout import SiteLayout
 
 
@@ -44,6 +45,13 @@ class _Comparison(msgspec.Struct, frozen=True):
 
 def create_column_store(layout: SiteLayout) -> MirroredStore[_FrozenArrays]:
     return create_content_store(layout, kinds.COLUMNS, _FrozenArrays)
+
+
+def compute_annotation_digest(version: Registration) -> str:
+    """Identify the import by the names of its files, which are digests. Empty until an old dataset is imported."""
+    if version.manifest is None:
+        return ""
+    return compute_digest(" ".join(sorted(version.manifest.list_file_names())).encode())[:16]
 
 
 class ColumnStore:
@@ -126,6 +134,14 @@ class ColumnStore:
     def read_current_metacells(self, cell_filter: CellFilter) -> Array | None:
         comparison = read_content(self._get_comparison_path(cell_filter), _Comparison)
         return None if comparison is None else decode_arrays(comparison.arrays)["metacells"]
+
+    def read_value_digest(self, column: str, annotation_digest: str) -> bytes | None:
+        """Return the digest of `column` in the import `annotation_digest`, if an atlas has used that."""
+        stored = self._files.read_file(self._get_name("digest", column, annotation_digest))
+        return None if stored is None else stored.arrays
+
+    def write_value_digest(self, column: str, annotation_digest: str, value_digest: bytes) -> None:
+        self._files.write_file(self._get_name("digest", column, annotation_digest), _FrozenArrays(value_digest))
 
     def read_donors(self) -> tuple[Array, int] | None:
         """Return the donor codes of a dataset of format version 1, in stored order, and its releases' donor floor."""

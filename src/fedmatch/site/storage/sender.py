@@ -3,10 +3,12 @@
 The reader is imported on demand, because a cached column needs none.
 """
 
+import hashlib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
 
+import msgspec
 import numpy as np
 
 from fedmatch.arrays import Array, list_ranges
@@ -23,7 +25,7 @@ from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, describe_
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.cells import open_version_cells
-from fedmatch.site.storage.columns import ColumnStore
+from fedmatch.site.storage.columns import ColumnStore, compute_annotation_digest
 from fedmatch.site.storage.datasets import freeze_datasets
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.source_check import check_source_is_unchanged
@@ -155,6 +157,23 @@ class DatasetSender:
             with self._lock_store():
                 self._store.write_cached_column(column, fingerprint, labelled)
         return labelled
+
+    def record_column(self, column: str) -> None:
+        """Store the digest of `column`, so that an import of other annotations need not end an atlas's version."""
+        annotation_digest = compute_annotation_digest(self._registration)
+        if not annotation_digest or self._store.read_value_digest(column, annotation_digest) is not None:
+            return
+        from fedmatch.datasets.store.columns import TooManyValuesError
+
+        value_digest = b""  # A column that cannot be read is refused in every import.
+        with open_version_cells(self._layout, self._registration) as source, suppress(TooManyValuesError):
+            if column in source.column_names:
+                values = source.read_column(column)
+                digest = hashlib.sha256(msgspec.msgpack.encode(list(map(str, values.categories))))
+                digest.update(np.ascontiguousarray(values.codes).data)
+                value_digest = digest.digest()
+        with self._lock_store():
+            self._store.write_value_digest(column, annotation_digest, value_digest)
 
     def freeze_filter(self, cell_filter: CellFilter) -> None:
         """Store the masks of `cell_filter` at its first use. Raise if it is refused or now selects other cells."""

@@ -38,6 +38,8 @@ def _run_atlas_job(layout: SiteLayout, registration: Registration, job: SummaryJ
         raise ReleaseError("a run of the atlas has been removed or is lost; run `fedmatch atlas update`") from error
     dataset = open_dataset(layout, job.dataset_digest)
     sender = DatasetSender(layout, registration, dataset, is_cell_column=job.is_cell_column)
+    if job.query.label_column:
+        sender.record_column(job.query.label_column)
     return compute_table(dataset, sender, embedding.embed_components, job.query)
 
 
@@ -49,10 +51,14 @@ def _run_job(layout: SiteLayout, registration: Registration, job: Job) -> JobRes
         DatasetSender(layout, registration, dataset, is_cell_column=job.is_cell_column).freeze_filter(job.cell_filter)
         return None
     if isinstance(job, ColumnJob):
-        DatasetSender(layout, registration, dataset, is_cell_column=job.is_cell_column).label_column(job.column)
+        sender = DatasetSender(layout, registration, dataset, is_cell_column=job.is_cell_column)
+        sender.record_column(job.column)
+        sender.label_column(job.column)
         return None
     pooled_dataset = apply_donor_floor(layout, dataset, job.min_donor_count)
     sender = DatasetSender(layout, registration, pooled_dataset, is_cell_column=job.is_cell_column)
+    if job.request.annotation_digest and (column := KINDS[job.request.kind].get_column(job.request)):
+        sender.record_column(column)
     record = msgspec.msgpack.decode(job.encoded_record, type=RunRecord)
     try:
         result = read_stored_result(layout, record, dataset)
