@@ -64,7 +64,7 @@ with a tenth of the servers down: it waits as long again as the first reply took
 The earlier code was not measured again on that machine, so the 4.12 s above is the only comparison.
 
 **What remains.** If the next server of a run is dead too, nothing has probed it, and the run moves on after the 3 s of its link's timeout.
-`cluster servers` and the atlas commands ask every server, and still wait 4 s for a hung one.
+`cluster servers` waits 4 s before it calls a hung server down. The atlas commands did too, [until 0.6.0](bugs/hung-server-delays-atlas-commands.md).
 
 ## The catch-up was quadratic
 

@@ -411,7 +411,7 @@ class Client:
 
     def _list_all_datasets(self) -> dict[str, DatasetInfo]:
         """An atlas that is planned from a partial list would lose the datasets of the omitted sites."""
-        if reasons := list_unknown_catalogs(overviews := self.get_overviews()):
+        if reasons := list_unknown_catalogs(overviews := _update_sites(self._servers.read_catalogs())):
             raise UnavailableError("; ".join(reasons.values()))
         return collect_datasets(overviews)
 
@@ -599,23 +599,26 @@ class Client:
 
     def get_overviews(self) -> list[api.Overview]:
         """Return the sites and shards of each server that answers."""
-        overviews = self._servers.read_overviews()
-        views = defaultdict[str, list[api.SiteInfo]](list)
-        for site in (site for overview in overviews.values() for site in overview.sites):
-            views[site.name].append(site)
+        return _update_sites(self._servers.read_overviews())
 
-        def update_site(site: api.SiteInfo) -> api.SiteInfo:
-            """A server that `site` does not reach, or has not caught up with, may have an old catalog."""
-            if site.is_connected and not site.catch_up_reason:
-                return site
-            reason = site.catch_up_reason if site.is_connected else None
-            newest = max(views[site.name], key=lambda v: (v.is_connected and not v.catch_up_reason, v.catalog_version))
-            return msgspec.structs.replace(newest, is_connected=site.is_connected, catch_up_reason=reason)
 
-        return [
-            msgspec.structs.replace(overview, sites=tuple(map(update_site, overview.sites)))
-            for _, overview in sorted(overviews.items())
-        ]
+def _update_sites(overviews: Mapping[str, api.Overview]) -> list[api.Overview]:
+    views = defaultdict[str, list[api.SiteInfo]](list)
+    for site in (site for overview in overviews.values() for site in overview.sites):
+        views[site.name].append(site)
+
+    def update_site(site: api.SiteInfo) -> api.SiteInfo:
+        """A server that `site` does not reach, or has not caught up with, may have an old catalog."""
+        if site.is_connected and not site.catch_up_reason:
+            return site
+        reason = site.catch_up_reason if site.is_connected else None
+        newest = max(views[site.name], key=lambda v: (v.is_connected and not v.catch_up_reason, v.catalog_version))
+        return msgspec.structs.replace(newest, is_connected=site.is_connected, catch_up_reason=reason)
+
+    return [
+        msgspec.structs.replace(overview, sites=tuple(map(update_site, overview.sites)))
+        for _, overview in sorted(overviews.items())
+    ]
 
 
 def create_nonce(sites: Iterable[api.SiteInfo]) -> str:

@@ -1,5 +1,6 @@
 """An atlas in a consortium in which a server and a site still run the previous release."""
 
+import subprocess
 import sys
 
 import pytest
@@ -9,7 +10,7 @@ from fedmatch.deploy.nodes import get_start_arguments
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.atlas_export import load_atlas
-from tests.archives.archive import RELEASES, extract_archive
+from tests.archives.archive import RELEASES, extract_archive, extract_atlases
 from tests.archives.previous_release import extract_previous_release
 from tests.atlas.consortium import complete_atlas, wait_for_status
 
@@ -50,5 +51,30 @@ def test_atlas_names_each_node_to_upgrade_and_then_succeeds(tmp_path):
         complete_atlas(client, "immune")
         for site in SIDES:
             assert load_atlas(archive.get_node_directory(site), "immune").obs["atlas_label"].notna().mean() > 0.5
+    finally:
+        cluster.stop_processes()
+
+
+def test_stored_outcomes_need_no_upgraded_site_and_an_old_client_is_told_to_upgrade(tmp_path):
+    archive = extract_atlases(tmp_path / "archive")
+    cluster, environment = archive.get_cluster(), extract_previous_release(tmp_path / "previous")
+    previous_command = ["env", f"PYTHONPATH={environment['PYTHONPATH']}", sys.executable, "-P", "-c", SCRIPT]
+    for name in cluster.list_names("site"):
+        cluster.processes[name].command = [
+            *previous_command,
+            *get_start_arguments("site", archive.get_node_directory(name)),
+        ]
+    cluster.start_processes()
+    try:
+        cluster.wait_until_ready()
+        client = fedmatch.Client(archive.directory)
+        states = {status.name: status.state for status in client.list_atlases()}
+        assert states == {"immune": "succeeded", "cancelled": "cancelled", "unfinished": "paused"}
+        with pytest.raises(UnavailableError, match="not confirmed; repeat it: it has not been stored by protein-2"):
+            client.cancel_atlas("unfinished")
+        arguments = "atlas", "cancel", "immune", "--cluster", archive.directory
+        result = subprocess.run([*previous_command, *arguments], capture_output=True, text=True, check=False)
+        assert result.returncode == 3
+        assert "the client of researcher researcher has an older release" in " ".join(result.stderr.split())
     finally:
         cluster.stop_processes()

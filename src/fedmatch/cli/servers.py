@@ -13,7 +13,7 @@ CHANGE_EPILOG = "Example: fedmatch cluster change-servers --cluster consortium -
 
 
 def list_cluster_servers(cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
-    """List the consortium's servers."""
+    """List the consortium's servers. One that has not answered within 4 s is down."""
     from fedmatch.deploy.servers import list_servers
 
     entries = list_servers(cluster)

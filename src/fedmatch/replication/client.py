@@ -175,6 +175,25 @@ class QuorumClient(ServerPool):
         return overviews
 
     @_repeat_for_new_servers
+    def read_catalogs(self) -> dict[str, api.Overview]:
+        """Like `read_overviews`, but an overdue server is not awaited if most have answered and reach every site."""
+        replies, errors = dict[str, api.Overview](), list[FedmatchError]()
+
+        def is_sufficient() -> bool:
+            sites = [site for overview in replies.values() for site in overview.sites]
+            current = {s.name for s in sites if s.is_connected and not (s.catch_up_reason or s.is_catalog_outdated)}
+            return 2 * len(replies) > len(self.names) and all(site.name in current for site in sites)
+
+        requests = [(server, api.GetOverview()) for server in self.names]
+        for server, reply in self.post_in_turn(
+            requests, api.Overview, errors, is_sufficient=is_sufficient, first_count=len(requests)
+        ):
+            replies[server] = reply
+        if not replies:
+            raise combine_errors(errors)
+        return replies
+
+    @_repeat_for_new_servers
     def read_sites(self, names: tuple[str, ...]) -> tuple[str, list[api.SiteInfo]]:
         """Return a server that has answered, and each site as a server that it reaches sees it, or else its newest."""
         replies, errors, sites = dict[str, list[api.SiteInfo]](), list[FedmatchError](), list[api.SiteInfo]()

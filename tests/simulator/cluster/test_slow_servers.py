@@ -191,3 +191,18 @@ def test_run_with_long_rounds_finishes_although_a_server_is_slow_now_and_then(sl
 
     with patch.object(HistoryChecker, "list_runs"):  # It does not know the other runs.
         simulate_scenario(execute_schedule)
+
+
+@pytest.mark.parametrize("is_site_absent", [False, True])
+def test_catalogs_wait_for_a_hung_server_only_if_a_site_is_absent(is_site_absent):
+    async def measure_read(scenario):
+        use_short_delays(scenario)
+        scenario.kill_nodes(*SITES[:is_site_absent])
+        await asyncio.sleep(STEP_SECONDS)
+        (process := scenario.consortium.processes["server-1"]).suspend()
+        start_time, servers = time.monotonic(), scenario.consortium.create_client("client")._servers
+        assert sorted(await scenario.consortium.start_researcher("client", servers.read_catalogs)) == list(SERVERS[1:])
+        assert (time.monotonic() - start_time > 1) == is_site_absent
+        process.resume()
+
+    simulate_scenario(measure_read)
