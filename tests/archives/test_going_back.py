@@ -30,12 +30,8 @@ def test_earlier_release_undoes_no_withdrawal_in_the_mirror_and_exports_from_its
         ("site", "export", run_id, *options, *output),
     ):
         command = [sys.executable, "-m", "fedmatch", *arguments]
-        exit_code = subprocess.run(command, env=environment, capture_output=True, check=False).returncode
-        assert exit_code or release != "0.4.0"
-    assert (tmp_path / "export.h5ad").exists() == (exit_code == 0)
-    if exit_code == 0:  # The release can read the mirror, so it has to apply the withdrawal.
-        donors = anndata.read_h5ad(archive.directory / "sources" / "cohort.h5ad").obs["donor"]
-        assert "patient-1" not in set(donors[anndata.read_h5ad(tmp_path / "export.h5ad").obs_names])
+        assert subprocess.run(command, env=environment, capture_output=True, check=False).returncode
+    assert not (tmp_path / "export.h5ad").exists()
 
     run_previous_command("restore", path, *(options := ("--directory", tmp_path / "restored")))
     run_previous_command("site", "confirm-withdrawals", *options, "--yes")

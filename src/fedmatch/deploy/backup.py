@@ -45,7 +45,7 @@ from fedmatch.site.migration.tombstones import REQUEST_DIRECTORY_NAME
 from fedmatch.site.state import kinds
 from fedmatch.site.state.identity import is_directory_of
 from fedmatch.site.state.log_segments import LogSegments
-from fedmatch.site.state.volumes import check_former_directories
+from fedmatch.site.state.volumes import check_former_directories, list_external_directories
 from fedmatch.site.storage.catalog import ReportProgress
 from fedmatch.site.storage.datasets import freeze_datasets
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
@@ -290,6 +290,11 @@ def write_backup(
         manifest = replace(
             manifest, omitted_sources=list(cells.omitted_sources), included_cell_count=cells.included_cell_count
         )
+        with suppress(OSError):  # A damaged node directory needs its backup too.
+            directories = list_external_directories(directory).items()
+            manifest = replace(
+                manifest, external_directories=[(bytes(key), bytes(value)) for key, value in directories]
+            )
         if previous and (new_losses := list_new_losses(layout, output_path, previous, manifest)):
             raise InputError(
                 f"{output_path} was not replaced, because the node is damaged: it has no intact copy of "
@@ -401,12 +406,17 @@ def restore_backup(
 
 
 def _record_original_directories(layout: SiteLayout, manifest: Manifest) -> None:
-    """A mirror or data directory that has survived on this machine keeps the data that later erasures delete."""
-    paths = map(Path, filter(None, (manifest.config.data_directory, manifest.config.mirror_directory)))
+    """A mirror or data directory that has survived, mounted or not, keeps the data that later erasures delete."""
+    settings = filter(None, (manifest.config.data_directory, manifest.config.mirror_directory))
+    paths = {(layout.directory / setting).resolve(): Path("/") for setting in settings}  # All that 0.5.0 has stored.
+    paths |= {Path(os.fsdecode(path)): Path(os.fsdecode(value)) for path, value in manifest.external_directories}
+    survivors = {
+        path: value
+        for path, value in paths.items()
+        if is_directory_of(path, manifest.name) or not os.path.ismount(value)
+    }
     try:
-        check_former_directories(
-            layout, (path for path in paths if path.is_absolute() and is_directory_of(path, manifest.name))
-        )
+        check_former_directories(layout, survivors)
     except UnavailableError as error:
         _LOGGER.warning("the site does not start yet, because %s", error)
 

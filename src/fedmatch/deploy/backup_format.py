@@ -40,6 +40,8 @@ class Manifest(_Header, frozen=True):
     """The sources of the cells whose values the backup leaves out. Versions 1 and 2 have no cells."""
     included_cell_count: int = 0
     """The cells whose values it holds."""
+    external_directories: list[tuple[bytes, bytes]] = []
+    """The path and the mount point of each directory with a site's data outside its node directory."""
 
 
 def format_names(names: list[str]) -> str:

@@ -3,6 +3,8 @@
 import os
 import shutil
 import tempfile
+from contextlib import nullcontext
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -62,12 +64,26 @@ def test_copy_of_a_site_does_not_answer_for_the_directories_of_its_original(site
     claim_mirror(load_layout(shutil.copytree(site.layout.directory, tmp_path / "copy")), "north")
 
 
-def test_restored_site_names_the_mirror_that_it_has_left(site, external_mirror, tmp_path):
+@pytest.mark.parametrize("state", ["present", "relative", "unmounted", "emptied"])
+def test_restored_site_names_the_mirror_that_it_has_left(site, cohort, tmp_path, monkeypatch, state):
+    mirror = tmp_path / "second-disk"
+    mount_points = {"/", str(mirror)} if state == "unmounted" else {"/"}
+    monkeypatch.setattr(os.path, "ismount", lambda path: os.fsdecode(path) in mount_points)
+    configure_site(site, mirror_directory="../second-disk" if state == "relative" else str(mirror))
+    claim_mirror(site.layout, "north")
+    site.prepare_cells("blood", cohort)
     write_backup(site.layout.directory, tmp_path / "site.zip")
     shutil.rmtree(site.layout.directory)
-    restore_backup(tmp_path / "site.zip", tmp_path / "restored", mirror_directory=tmp_path / "third-disk")
-    with pytest.raises(UnavailableError, match=f"{external_mirror}, which still holds"):
-        claim_mirror(load_layout(tmp_path / "restored"), "north")
+    if state == "unmounted":
+        mirror.rename(tmp_path / "detached")
+        mount_points.remove(str(mirror))
+    for path in filter(Path.is_file, list(mirror.glob("*/**/*"))) if state == "emptied" else ():
+        path.unlink()
+    restore_backup(
+        tmp_path / "site.zip", directory := tmp_path / "new" / "site", mirror_directory=tmp_path / "third-disk"
+    )
+    with nullcontext() if state == "emptied" else pytest.raises(UnavailableError, match=f"also used {mirror}, wh"):
+        claim_mirror(load_layout(directory), "north")
 
 
 def test_withdrawal_deletes_the_targets_of_a_linked_result(site, cohort, tmp_path):

@@ -5,7 +5,7 @@ setting of `mirror_directory` or `data_directory`.
 """
 
 import os
-from collections.abc import Iterable
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -49,13 +49,10 @@ def _is_mounted(directory: Path, mount_point: Path) -> bool:
 def _may_hold_erasable_files(directory: Path) -> bool:
     """Return False only if `directory` is known to have no file that a removal or a withdrawal would delete."""
     for kind in (kind for kind in kinds.KINDS if kind.erasure != "never" and kind.format_version):
-        try:
-            with os.scandir(directory / kind.name) as entries:
-                if any(entries):
-                    return True
-        except (FileNotFoundError, NotADirectoryError):
-            continue
-        except OSError:
+        errors: list[OSError] = []
+        if any(names for _, _, names in os.walk(directory / kind.name, onerror=errors.append, followlinks=True)):
+            return True
+        if not all(isinstance(error, FileNotFoundError | NotADirectoryError) for error in errors):
             return True
     return False
 
@@ -72,12 +69,21 @@ def _describe_former_directory(layout: kinds.Directories, directory: Path, mount
     return f"{directory}, which still holds its files" if _may_hold_erasable_files(directory) else None
 
 
-def record_mount_points(layout: kinds.Directories, former_directories: Iterable[Path] = ()) -> list[str]:
-    """Add the site's directories to the record. Return the description of each other one that has to stay in it."""
+def list_external_directories(node_directory: Path) -> dict[Path, Path]:
+    """Return the mount point of each recorded directory outside `node_directory`."""
+    root = node_directory.resolve()
+    return {path: value for path, value in _read_mount_points(node_directory).items() if not path.is_relative_to(root)}
+
+
+def record_mount_points(layout: kinds.Directories, former_directories: Mapping[Path, Path] = {}) -> list[str]:
+    """Add the site's directories to the record. Return the description of each other one that has to stay in it.
+
+    `former_directories` has further ones, with their mount points.
+    """
     recorded = _read_mount_points(layout.directory)
     current = layout.data_directory.resolve(), layout.mirror_directory.resolve()
-    added = {path.resolve() for path in (*current, *former_directories)} - recorded.keys()
-    mount_points = recorded | {path: _find_own_mount_point(layout.directory, path) for path in added}
+    mount_points = {**former_directories, **{path: _find_own_mount_point(layout.directory, path) for path in current}}
+    mount_points |= recorded
     descriptions = []
     for path in sorted(mount_points.keys() - current):
         if description := _describe_former_directory(layout, path, mount_points[path]):
@@ -91,7 +97,7 @@ def record_mount_points(layout: kinds.Directories, former_directories: Iterable[
     return descriptions
 
 
-def check_former_directories(layout: kinds.Directories, former_directories: Iterable[Path] = ()) -> None:
+def check_former_directories(layout: kinds.Directories, former_directories: Mapping[Path, Path] = {}) -> None:
     """Call `record_mount_points`, and raise `UnavailableError` if a directory that erasures miss may hold data."""
     if descriptions := record_mount_points(layout, former_directories):
         raise UnavailableError(
