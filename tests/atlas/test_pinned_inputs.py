@@ -85,7 +85,12 @@ def test_version_has_the_labels_of_one_import(cluster, client, tmp_path):
         expected = client.load_atlas_map("labels").obs
         import_labels("old ", note="unrelated")
         assert client.load_atlas_map("labels").obs.equals(expected)
+        client.transfer_labels(run.run_id, "label")
+        assert "notice" not in load_atlas(get_directory(cluster, "protein-1"), "labels").uns["atlas"]
         import_labels("new ")
+        client.transfer_labels(run.run_id, "label")
+        notice = load_atlas(get_directory(cluster, "protein-1"), "labels").uns["atlas"]["notice"]
+        assert notice == "this version lacks the corrected labels of rna-1/edited; run `fedmatch atlas update`"
         with pytest.raises(InputError, match=r"annotations of dataset edited have changed .* `fedmatch atlas update`"):
             client.load_atlas_map("labels")
         assert client.update_atlas("labels").version == 2

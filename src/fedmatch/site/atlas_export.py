@@ -25,7 +25,7 @@ from fedmatch.protocol.atlas import (
     get_run_progress,
 )
 from fedmatch.protocol.atlas_state import classify_run, describe_stop
-from fedmatch.protocol.releases import decode_release_request
+from fedmatch.protocol.releases import ReleaseRequest, decode_release_request
 from fedmatch.protocol.spec import PARTNER_SIDES
 from fedmatch.protocol.text import escape_text
 from fedmatch.releases.interfaces import Imputer
@@ -39,6 +39,7 @@ from fedmatch.site.storage.atlases import list_atlas_parts
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
 from fedmatch.site.storage.records import read_site_record
+from fedmatch.site.storage.releases import read_releases
 
 
 def _find_part(layout: SiteLayout, gate: ExportGate, name: str, version: int | None) -> CurrentAtlas:
@@ -81,6 +82,18 @@ def _check_run_is_complete(layout: SiteLayout, atlas: AtlasRecord, site: str, ru
     )
 
 
+def _has_later_labels(layout: SiteLayout, transfer: ReleaseRequest, version: str) -> bool:
+    """Return whether the site has received other labels of the same column after those of `transfer`."""
+    releases = read_releases(layout, transfer.run_id, version)
+    same_column = [
+        item for item in releases if (item.request.kind, item.request.names) == (transfer.kind, transfer.names)
+    ]
+    pinned = next((item for item in same_column if item.request.annotation_digest == transfer.annotation_digest), None)
+    return (
+        pinned is not None and pinned is not same_column[0] and pinned.read_content() != same_column[0].read_content()
+    )
+
+
 def _group_partners(texts: Mapping[str, str]) -> list[tuple[str, str]]:
     """Return each distinct text once, after the list of the partners that have it."""
     distinct_texts = filter(None, dict.fromkeys(texts.values()))
@@ -120,6 +133,7 @@ class AtlasFields:
         self._votes = votes
         self._versions: dict[str, str] = {}
         self._samples: dict[str, PartnerLabels] = {}
+        self._corrected_partners: list[str] = []
         self._omitted_labels: dict[str, list[str]] = {}
         self._run_messages: dict[str, dict[str, str]] = {"warning": {}, "notice": {}}
         """The messages by kind and partner."""
@@ -161,6 +175,9 @@ class AtlasFields:
                     f"both copies of the labels of run {run.run_id} are lost or outdated; `fedmatch site serve` "
                     "requests those of an atlas's newest version again when it starts"
                 )
+            transfer = next(item for item in transfers if item.sender == partner_side)
+            if _has_later_labels(load_readable_layout(directory), transfer, fields.description["version"]):
+                self._corrected_partners.append(partner_dataset)
             names, self._omitted_labels[partner_dataset] = map_labels(settings.label_map, partner, labels.names)
             self._samples[partner_dataset] = self._votes.add_partner(names, labels, fields.cells)
 
@@ -188,6 +205,11 @@ class AtlasFields:
         }
         if "supersede" in get_decisions(atlas).actions:
             messages["notice"].append(f"researcher {header.researcher} has replaced this version of the atlas")
+        elif self._corrected_partners:
+            partners = ", ".join(self._corrected_partners)
+            messages["notice"].append(
+                f"this version lacks the corrected labels of {partners}; run `fedmatch atlas update`"
+            )
         if has_inconclusive_run and not messages["warning"]:
             messages["warning"].append("the axes were also fitted to a run of other datasets that is inconclusive")
         if self._has_withdrawal:

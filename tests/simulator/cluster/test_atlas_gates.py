@@ -19,7 +19,9 @@ from fedmatch.server.atlases.table import AtlasTable
 from fedmatch.site.governance import confirmation
 from fedmatch.site.governance.export_gate import ExportGate
 from fedmatch.site.storage.atlases import create_alignment_store
+from fedmatch.site.storage.deliveries import is_superseded
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.releases import find_releases
 from fedmatch.site.storage.results import expand_site_run_id
 from fedmatch.transport.servers import ServerPool
 from tests.simulator.cluster import atlases
@@ -166,6 +168,26 @@ def test_cached_alignment_does_not_leave_after_a_refusal(monkeypatch):
         assert store.list_names()
 
     simulate_without_shards(execute_schedule, 1)
+
+
+def test_snapshot_requests_the_labels_again_that_its_catch_up_supersedes():
+    async def execute_schedule(scenario):
+        run_id = (await complete_atlas(scenario)).runs[0].run_id
+        await asyncio.sleep(STEP_SECONDS)
+        snapshots = await scenario.take_snapshots(SITE)
+        scenario.kill_nodes(SITE)
+        scenario.consortium.replace_disk(SITE)
+        await scenario.restart_nodes(SITE)
+        await asyncio.sleep(3 * STEP_SECONDS)
+        counts = scenario.consortium.network.message_counts
+        counts.clear()
+        await scenario.restart_nodes(SITE, snapshots=snapshots)
+        await asyncio.sleep(3 * STEP_SECONDS)
+        record = scenario.consortium.read_record(SITE, run_id)
+        (header,) = find_releases(get_layout(scenario), run_id, record.commits[-1].version)
+        assert not is_superseded(record, header) and counts["Release"]
+
+    simulate_without_shards(execute_schedule, 3)
 
 
 @pytest.mark.parametrize("is_offline", [False, True])

@@ -29,7 +29,7 @@ from fedmatch.site.daemon.links import ServerLink
 from fedmatch.site.storage.atlases import create_alignment_store
 from fedmatch.site.storage.deliveries import get_last_received_at, is_superseded
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.releases import create_release_store
+from fedmatch.site.storage.releases import ReleaseHeader, create_release_store
 from fedmatch.transport.events import wait_for_event
 
 _LOGGER = logging.getLogger(__name__)
@@ -63,6 +63,8 @@ class AtlasRunner:
         self._releases, self._alignments = create_release_store(layout), create_alignment_store(layout)
         self._delays: dict[str, dict[str, str]] = {}
         """The delays by the key of an unfinished part and by run id."""
+        self._held_labels: dict[str, dict[str, ReleaseHeader]] = {}
+        """By run id and key, the stored labels with which a part has stopped following the run."""
         self._disk_lock = asyncio.Lock()
         """The runs of a large atlas must not take all of the event loop's threads."""
         self._transfers = asyncio.Semaphore(_MAX_TRANSFER_COUNT)
@@ -73,6 +75,14 @@ class AtlasRunner:
     def note_record_change(self, run_id: str) -> None:
         if (event := self._record_changes.pop(run_id, None)) is not None:
             event.set()
+
+    def pop_outdated_keys(self, run_id: str) -> list[str]:
+        """Return the parts whose labels the run's changed record supersedes, as after the start from a snapshot."""
+        record, held = self._host.ledger.recent_records.get(run_id), self._held_labels.get(run_id, {})
+        keys = [key for key, header in held.items() if record and is_superseded(record, header)]
+        for key in keys:
+            del held[key]
+        return keys
 
     def _watch_record(self, run_id: str) -> asyncio.Event:
         """Call it before reading the record, or a change in between is missed."""
@@ -170,6 +180,8 @@ class AtlasRunner:
         while True:
             change = self._watch_record(run.run_id)
             if (reply := await self._take_step(atlas, run)) is None:
+                if change.is_set():
+                    continue
                 break
             if reply.reason or not failure_count:
                 _note_delay(delays, run.run_id, reply.reason)
@@ -191,13 +203,14 @@ class AtlasRunner:
             async with self._disk_lock:
                 record = await asyncio.to_thread(self._start_run, atlas, run)
                 signed_release = run.find_incoming_release(self._host.site)
-                # Delivered labels can be lost here, so only `_has_labels` tells whether they are needed.
+                # Delivered labels can be lost here, so only `_find_labels` tells whether they are needed.
                 progress = replace(get_run_progress(run, record), has_labels=False)
                 if signed_release is None or classify_run(progress).state == "impossible":
                     return None
                 if not record.has_result:
                     return _UNFINISHED
-                if await asyncio.to_thread(self._has_labels, record, signed_release):
+                if header := await asyncio.to_thread(self._find_labels, record, signed_release):
+                    self._held_labels.setdefault(run.run_id, {})[atlas.key] = header
                     return None
         except RejectionError as error:
             return messages.ReleaseRelayed("unavailable", f"site {self._host.site}: {error}")
@@ -220,10 +233,11 @@ class AtlasRunner:
             (record,) = host.store_records([record])
         return record
 
-    def _has_labels(self, record: RunRecord, signed_release: Signed) -> bool:
+    def _find_labels(self, record: RunRecord, signed_release: Signed) -> ReleaseHeader | None:
         request = decode_release_request(signed_release).bind_version(record)
         header = self._releases.read_file(f"{record.run_id}/{request.digest}")
-        return header is not None and not is_superseded(record, header) and get_last_received_at(record, request) > 0
+        is_current = header and not is_superseded(record, header) and get_last_received_at(record, request) > 0
+        return header if is_current else None
 
     async def _request_labels(self, run_id: str, signed_release: Signed) -> messages.ReleaseRelayed:
         reply = messages.ReleaseRelayed("unavailable", f"site {self._host.site} reaches no server of the run")

@@ -37,7 +37,7 @@ class AtlasHandler:
         self._parts.on_change = self._follow_change
         self._alignments = create_alignment_store(layout)
         self._runner = AtlasRunner(layout, host, list_holder_links, sender.cache_labels)
-        self.note_record_change = self._runner.note_record_change
+        self._resumptions: set[asyncio.Task[None]] = set()
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._task_inputs: dict[str, object] = {}
         """The decisions with which each task has started. A mere proposal must not interrupt a transfer."""
@@ -55,9 +55,19 @@ class AtlasHandler:
     async def complete_parts(self) -> None:
         """Resume the parts that were stored before the start, the newest version of an atlas first."""
         for key in sorted(self._parts.digests, reverse=True):
-            async with self._parts.write_lock:
-                if record := await asyncio.to_thread(self._parts.read_intact_part, key):
-                    self._restart_task(record)
+            await self._resume_part(key)
+
+    async def _resume_part(self, key: str) -> None:
+        async with self._parts.write_lock:
+            if record := await asyncio.to_thread(self._parts.read_intact_part, key):
+                self._restart_task(record)
+
+    def note_record_change(self, run_id: str) -> None:
+        self._runner.note_record_change(run_id)
+        for key in self._runner.pop_outdated_keys(run_id):
+            self._task_inputs.pop(key, None)
+            self._resumptions.add(task := asyncio.create_task(self._resume_part(key)))
+            task.add_done_callback(self._resumptions.discard)
 
     def _restart_task(self, record: AtlasRecord) -> None:
         if (inputs := (get_decisions(record), record.removed_at)) == self._task_inputs.get(record.key):
