@@ -36,6 +36,7 @@ def _list_clusters(*numbers: int) -> tuple[str, ...]:
     return tuple(f"c{sample}_{number}" for sample in (1, 2) for number in numbers)
 
 
+GRANULOCYTE_LABELS = ("Neutrophils", "Neutrophil", "Mast")
 _TEASEQ_LINEAGES = {
     "T": ("T.CD4.Memory", "T.CD4.Naive", "T.CD8.Effector", "T.CD8.Naive"),
     "B": ("B.Naive", "B.Activated"),

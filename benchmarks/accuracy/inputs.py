@@ -15,7 +15,13 @@ import pandas as pd
 
 import fedmatch
 from benchmarks.accuracy.contamination import Dimming, LineageShare, dim_markers, set_lineage_share
-from benchmarks.accuracy.datasets import KEPT_FEATURES, STATED_SCALES, get_lineages, list_declared_lineages
+from benchmarks.accuracy.datasets import (
+    GRANULOCYTE_LABELS,
+    KEPT_FEATURES,
+    STATED_SCALES,
+    get_lineages,
+    list_declared_lineages,
+)
 from benchmarks.accuracy.independent_generator import simulate_independent_pair
 from benchmarks.accuracy.modifications import MODIFIED_SCALES, modify_table
 from benchmarks.accuracy.splits import Split, split_table
@@ -25,7 +31,7 @@ from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.prepared import PreparedDataset, load_dataset
 from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.errors import InputError
-from fedmatch.lineages.names import LINEAGES
+from fedmatch.lineages.names import GRANULOCYTE, LINEAGES
 from fedmatch.links.resolve import read_links
 from fedmatch.protocol.spec import SIDES, Side
 from fedmatch.site.governance.policy import DEFAULT_MIN_DONOR_COUNT
@@ -194,7 +200,8 @@ class InputCache:
             lineages.append(next(name for name in (*tissue, *LINEAGES) if name not in lineages))
         elif site_input.declaration == "one too few" and len(lineages) > 1:
             del lineages[zlib.crc32(repr(site_input).encode()) % len(lineages)]
-        return tuple(lineages)
+        has_granulocytes = "myeloid" in lineages and np.isin(labels, GRANULOCYTE_LABELS).any()
+        return (*lineages, GRANULOCYTE) if has_granulocytes else tuple(lineages)
 
     def _write_source(
         self, site_input: Input, scratch_directory: Path, thread_count: int

@@ -119,8 +119,8 @@ def match(
         The label of cells that receive none. By default it is NaN, which squidpy's graph functions reject.
     protein_lineages, rna_lineages : str or iterable of str, optional
         The lineages that the object contains, as in ``"T,B,myeloid"``: any of T, NK, B, myeloid, erythroid, progenitor,
-        epithelial, endothelial and stromal. With both, only the common lineages are matched. Otherwise the run fails
-        if one object seems to have a lineage that the other lacks.
+        epithelial, endothelial, stromal and granulocyte. With both, only the common ones are matched. Otherwise the run
+        fails if one object seems to have a lineage that the other lacks.
     protein_donor_column, rna_donor_column : str, optional
         The column of ``obs`` that identifies each cell's donor. Each donor's offset is then removed.
     protein_cell_metadata, rna_cell_metadata : path, optional

@@ -14,5 +14,5 @@ def test_names_are_normalized(texts, expected):
 
 @pytest.mark.parametrize("texts", ["", " , ", [], "T,tumour", "T,none", "T B", [1]])
 def test_errors_name_the_option_and_every_lineage(texts):
-    with pytest.raises(InputError, match=r"^rna_lineages.*T, NK, B, myeloid, .* stromal, or only none"):
+    with pytest.raises(InputError, match=r"^rna_lineages.*T, NK, B, myeloid, .* stromal, granulocyte, or only none"):
         parse_lineages(texts, "rna_lineages")

@@ -125,10 +125,12 @@ def compute_scores(dataset, state, pairs, similarities):
     means = np.add.reduceat(directions, dataset.metacell_offsets[:-1]) / np.diff(dataset.metacell_offsets)[:, None]
     agreements = (means[dataset.neighbors].mean(axis=1)[metacells] * directions).sum(axis=1)
     populations = dataset.metacell_populations[metacells]
-    return expit(
+    scores = expit(
         METHOD.score_intercept
         + METHOD.score_similarity_slope * np.maximum(similarities, 0)
         + METHOD.score_neighbor_slope * agreements
         + METHOD.score_link_slope * state["link_similarities"][populations, state["partner_populations"][pairs]]
         + METHOD.score_support_slope * state["support"][populations]
     )
+    is_doubtful = state["is_doubtful"][populations, state["partner_populations"][pairs]]
+    return np.minimum(scores, np.where(is_doubtful, METHOD.max_doubtful_score, 1))

@@ -6,7 +6,7 @@ import typer
 
 from fedmatch.errors import InputError
 from fedmatch.lineages.declarations import parse_lineages
-from fedmatch.lineages.names import LINEAGES
+from fedmatch.lineages.names import DECLARABLE_NAMES
 
 if TYPE_CHECKING:
     from fedmatch.datasets.composition import LineageCount
@@ -15,7 +15,7 @@ Lineages = Annotated[
     list[str] | None,
     typer.Option(
         metavar="NAME,...|none",
-        help=f"The lineages that the data contains: any of {', '.join(LINEAGES)}; or none, for other tissue.",
+        help=f"The lineages that the data contains: any of {', '.join(DECLARABLE_NAMES)}; or none, for other tissue.",
     ),
 ]
 
@@ -24,7 +24,7 @@ def parse_required_lineages(texts: list[str] | None) -> tuple[str, ...]:
     if (lineages := parse_lineages(texts, "--lineages")) is None:
         raise InputError(
             "--lineages is required, so that runs match only the lineages that both datasets contain. List those in "
-            f"this data, as in --lineages T,B,myeloid. The names are {', '.join(LINEAGES)}. "
+            f"this data, as in --lineages T,B,myeloid. The names are {', '.join(DECLARABLE_NAMES)}. "
             "For tissue that they do not describe, pass --lineages none"
         )
     return lineages

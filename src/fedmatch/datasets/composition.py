@@ -68,7 +68,7 @@ def _list_warnings(dataset: PreparedDataset, counts: Sequence[LineageCount]) -> 
     untestable = [name for name in declared if name not in calls.testable]
     undetected = [name for name in declared if name in calls.testable and name not in calls.detected]
     sizes = {row.lineage: row.cell_count for row in counts}
-    unshared = set(declared) - {*calls.shared, *calls.local}
+    unshared = set(declared) - {*calls.shared, *(dataset.lineage_floor.local if dataset.lineage_floor else ())}
     local = [row.lineage for row in counts if row.local_count and row.lineage in unshared]
     findings = (
         (

@@ -147,6 +147,12 @@ def call_populations(
     )
 
 
+def assign_lineages(evidence: Evidence, is_assigned: Array) -> Evidence:
+    """Return `evidence` in which a population with one of bool[population, lineage] `is_assigned` shows only that."""
+    ratios = np.where(is_assigned.any(axis=1, keepdims=True), np.float32(EVIDENT_RATIO) * is_assigned, evidence.ratios)
+    return evidence._replace(ratios=ratios)
+
+
 def find_omitted_lineages(
     calls: PopulationCalls, declared: tuple[str, ...], shared_sizes: Array, is_progenitor: Array
 ) -> tuple[str, ...]:

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from fedmatch.errors import InputError
-from fedmatch.lineages.names import LINEAGES, normalize_lineages
+from fedmatch.lineages.names import DECLARABLE_NAMES, normalize_declaration
 
 
 def parse_lineages(texts: str | Iterable[str] | None, option: str) -> tuple[str, ...] | None:
@@ -15,8 +15,8 @@ def parse_lineages(texts: str | Iterable[str] | None, option: str) -> tuple[str,
     if [name.lower() for name in names] == ["none"]:
         return ()
     if not names:
-        raise InputError(f"{option} is empty; expected any of {', '.join(LINEAGES)}, or only none")
+        raise InputError(f"{option} is empty; expected any of {', '.join(DECLARABLE_NAMES)}, or only none")
     try:
-        return normalize_lineages(names)
+        return normalize_declaration(names)
     except InputError as error:
         raise InputError(f"{option}: {error}, or only none") from None

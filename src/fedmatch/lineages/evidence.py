@@ -55,7 +55,7 @@ class Evidence(NamedTuple):
     """bool[population, lineage]: whether at least two defining markers reach `_BRIGHT_LEVEL`."""
 
 
-def _divide_levels(own: Array, foreign: Array) -> Array:
+def divide_levels(own: Array, foreign: Array) -> Array:
     return (own + _RATIO_OFFSET) / (foreign + _RATIO_OFFSET)
 
 
@@ -66,6 +66,11 @@ def estimate_unscaled_means(means: Array, backgrounds: Array) -> Array:
     standard deviation in units of that level.
     """
     return _TYPICAL_GENE_LEVEL * (means - backgrounds) * np.maximum(-backgrounds, 0) / (1 + backgrounds * backgrounds)
+
+
+def compute_level_factor(values: Array) -> float:
+    """Return the factor that lowers log-normalised genes with the nonzero `values` to the unit of the tables."""
+    return _TYPICAL_GENE_LEVEL / max(float(np.median(values)), _TYPICAL_GENE_LEVEL) if len(values) else 1.0
 
 
 def _compute_gene_levels(means: Array) -> Array:
@@ -96,7 +101,7 @@ def compute_gene_evidence(program_means: Sequence[Array], shared_count: int, dis
     nk_levels = levels[LINEAGES.index("NK")]
     nk_levels[:] = np.maximum(nk_levels - _CYTOTOXIC_SHARE * levels[LINEAGES.index("T")], 0)
     second, first = np.sort(levels, axis=0)[-2:]
-    ratios = _divide_levels(levels, np.maximum(np.where(levels == first, second, first), _MIN_FOREIGN_GENE_LEVEL)).T
+    ratios = divide_levels(levels, np.maximum(np.where(levels == first, second, first), _MIN_FOREIGN_GENE_LEVEL)).T
     shared, anywhere = (ratios[:count].max(axis=0) >= EVIDENT_RATIO for count in (shared_count, None))
     is_covered = is_testable & (np.array(LINEAGES) != "myeloid")  # The programs miss some pDCs and granulocytes.
     return Evidence(ratios, is_testable, shared, anywhere, is_covered, np.zeros(ratios.shape, bool))
@@ -139,6 +144,15 @@ def _has_distinct_populations(ratios: Array, sizes: Array, min_ratio: float) -> 
     return (sizes[:, None] * is_distinct).sum(axis=0) > _MIN_DISTINCT_SHARE * sizes.sum()
 
 
+def compute_divisors(maxima: Array) -> Array:
+    return maxima + _PANEL_WEIGHT * np.sort(maxima)[None, round(0.75 * (len(maxima) - 1))]
+
+
+def convert_to_levels(means: Array, factors: Array, baselines: Array) -> Array:
+    """Return the linear intensities of the normalised `means` of markers. The other arrays are of `Normalization`."""
+    return divide_safely(np.maximum(compute_exponential(means) - 1, 0), factors) + np.maximum(baselines, 0)
+
+
 class MarkerPanel:
     """The marker tables on the `channel_names` of a dataset.
 
@@ -153,7 +167,7 @@ class MarkerPanel:
         self._is_defining, self._is_expressed, self._is_pan = is_defining, is_defining | is_tolerated, is_pan
         self._names, self._levels, self._sizes, self._shared_count = channel_names, levels, sizes, shared_count
         maxima = levels[:shared_count].max(axis=0)
-        self._divisors = maxima + _PANEL_WEIGHT * np.sort(maxima)[None, round(0.75 * (len(maxima) - 1))]
+        self._divisors = compute_divisors(maxima)
         is_uniform = levels[:shared_count].min(axis=0) > _UNIFORM_FACTOR * maxima
         for channel in np.flatnonzero(is_uniform & is_defining.any(axis=0)).tolist():
             self._drop_unspecific_channel(channel)
@@ -184,7 +198,7 @@ class MarkerPanel:
             np.column_stack([columns[channels].max(axis=0, initial=0) for channels in flags])
             for flags in (self._is_defining, is_relevant & ~self._is_expressed)
         )
-        return _divide_levels(own, foreign)
+        return divide_levels(own, foreign)
 
     def compute_evidence(self, declared: tuple[str, ...], uses_contrast: bool = False) -> Evidence:
         ratios = self.compute_ratios(self._levels, ())

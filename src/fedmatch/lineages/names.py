@@ -8,6 +8,9 @@ from fedmatch.arrays import Array
 from fedmatch.errors import InputError
 
 LINEAGES = ("T", "NK", "B", "myeloid", "erythroid", "progenitor", "epithelial", "endothelial", "stromal")
+GRANULOCYTE = "granulocyte"
+"""A declarable part of `myeloid`, which it implies. Most RNA protocols lose these cells."""
+DECLARABLE_NAMES = (*LINEAGES, GRANULOCYTE)
 ELUSIVE_LINEAGES = ("myeloid", "stromal")
 """No marker is common to all their cells, so the tables miss some of their types, such as pDCs."""
 SOLID_TISSUE_LINEAGES = frozenset({"epithelial", "stromal"})
@@ -23,15 +26,21 @@ FULL_MASK = (1 << len(LINEAGES)) - 1
 _BITS = (1 << np.arange(len(LINEAGES))).astype(np.uint16)
 
 
-def normalize_lineages(names: Iterable[str]) -> tuple[str, ...]:
-    """Return the distinct `names`, which may have any letter case, in the spelling and order of `LINEAGES`."""
+def normalize_declaration(names: Iterable[str]) -> tuple[str, ...]:
+    """Return the distinct `names`, which may have any letter case, in the spelling and order of `DECLARABLE_NAMES`."""
     spellings = {name.strip().lower(): name for name in names}
-    lineages = tuple(lineage for lineage in LINEAGES if spellings.pop(lineage.lower(), None))
+    declaration = tuple(name for name in DECLARABLE_NAMES if spellings.pop(name.lower(), None))
     if spellings:
         raise InputError(
-            f"unknown lineage {', '.join(map(repr, spellings.values()))}; expected any of {', '.join(LINEAGES)}"
+            f"unknown lineage {', '.join(map(repr, spellings.values()))}; expected any of {', '.join(DECLARABLE_NAMES)}"
         )
-    return lineages
+    return declaration
+
+
+def normalize_lineages(names: Iterable[str]) -> tuple[str, ...]:
+    """Return the `LINEAGES` that the declared `names` are or belong to."""
+    lineages = {"myeloid" if name == GRANULOCYTE else name for name in normalize_declaration(names)}
+    return tuple(name for name in LINEAGES if name in lineages)
 
 
 def pack_masks(flags: Array) -> Array:

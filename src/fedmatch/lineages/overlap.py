@@ -3,14 +3,17 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from fedmatch.lineages.names import CALL_NAMES, LINEAGES, decode_lineages
+from fedmatch.lineages.names import CALL_NAMES, GRANULOCYTE, LINEAGES, decode_lineages
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Side, Spec
 
-_METRIC_NAMES = ("shares", "unshared", "unshared_selection", "doubts", "local", "exemption", "distinct")
+_METRIC_NAMES = ("shares", "unshared", "unshared_selection", "doubts", "local", "exemption", "distinct", "granulocytes")
 OVERLAP_METRICS = tuple(
     key for side in SIDES for key in (f"{side}_lineages", *(f"{side}_lineage_{name}" for name in _METRIC_NAMES))
 )
 """A new value needs a new key, because the previous release unpacks each of those that it knows."""
+
+_ROUNDING_ERROR = 2e-4
+"""A report's metrics have four decimals."""
 
 
 class SiteLineages(NamedTuple):
@@ -36,6 +39,8 @@ class SiteLineages(NamedTuple):
     """Whether the tables do not apply to the dataset: it is declared so, or it has no feature of any lineage."""
     distinct: dict[str, float] | None = None
     """The part of `shares` that is not `unshared`, and whose call doublets or spillover would rarely imitate."""
+    selected_granulocytes: float = 0.0
+    """The part of `unshared_selection` that is granulocytes, which the partner does not declare."""
 
 
 class Overlap(NamedTuple):
@@ -85,7 +90,12 @@ class Overlap(NamedTuple):
             if name not in (*self.sites[partner].lineages, *missing)
         ]
         phrases += [f"{name}, which the donor floor keeps local at the {side} site" for name in site.local]
-        if unclear_share := sum(share for name, share in shares.items() if name not in missing):
+        unclear_share = sum(share for name, share in shares.items() if name not in missing)
+        if (share := site.selected_granulocytes) and "myeloid" not in missing:
+            cause = f"which the {partner} dataset does not declare"
+            phrases.append(f"{GRANULOCYTE} ({share:.1%} of the {subject}), {cause}")
+            unclear_share -= share
+        if unclear_share > _ROUNDING_ERROR:
             phrases.append(f"{unclear_share:.1%} of the {subject}, which are not clearly of a common lineage")
         return phrases
 
@@ -111,6 +121,7 @@ def read_overlap(metrics: Mapping[str, Sequence[float]]) -> Overlap | None:
             unshared_selection=read_shares(f"{side}_lineage_unshared_selection"),
             is_exempt=bool(metrics[f"{side}_lineage_exemption"][0]),
             distinct=read_shares(f"{side}_lineage_distinct") if f"{side}_lineage_distinct" in metrics else None,
+            selected_granulocytes=float(metrics.get(f"{side}_lineage_granulocytes", (0, 0))[1]),
         )
 
     return Overlap({side: read_site(side) for side in SIDES}) if "protein_lineages" in metrics else None

@@ -26,9 +26,10 @@ class DatasetLineages(msgspec.Struct, frozen=True, omit_defaults=True):
     covered: tuple[str, ...] = ()
     """The declared lineages whose cells the tables recognise so completely that no unknown meta-cell is of them."""
     local: tuple[str, ...] = ()
-    """The declared lineages that the donor floor keeps local as a whole."""
+    """The declared lineages that the donor floor keeps local as a whole, or whose features it erases."""
     is_mixed: bool = False
     """Whether any lineage is mixed. The shares of the shared populations are then not those of the tissue."""
+    declares_granulocytes: bool = False
 
 
 class LineageMasks(NamedTuple):

@@ -25,6 +25,20 @@ class LineageHeader(NamedTuple):
     local: int
     is_exempt: int
     """Whether the tables do not apply, so that a run may succeed without checking the lineages."""
+    declares_granulocytes: int
+    has_only_granulocytes: int = 0
+    """Whether its shared meta-cells have granulocytes, and no distinct population of other myeloid cells."""
+
+    def excludes_granulocytes(self, partner: "LineageHeader") -> bool:
+        """Return whether a run with the `partner` leaves out this site's granulocytes."""
+        return bool(self.is_declared and partner.is_declared and not partner.declares_granulocytes)
+
+    def restrict_lineages(self, partner: "LineageHeader") -> "LineageHeader":
+        """Return it without `myeloid` if a run with the `partner` leaves out all its cells."""
+        if not (self.has_only_granulocytes and self.excludes_granulocytes(partner)):
+            return self
+        names, mask = ("shared", "possible", "unidentified", "unconfirmed"), ~encode_lineages(("myeloid",))
+        return self._replace(**{name: getattr(self, name) & mask for name in names})
 
 
 def create_header(
@@ -43,6 +57,7 @@ def create_header(
         omitted=encode_lineages(lineages.omitted),
         local=encode_lineages(lineages.local),
         is_exempt=declaration == () or not lineages.testable,
+        declares_granulocytes=lineages.declares_granulocytes,
     )
 
 

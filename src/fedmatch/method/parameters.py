@@ -77,6 +77,8 @@ class MethodParameters:
     score_link_slope: float = 1.5
     score_support_slope: float = 0.4
     """The logistic regression that gives `match_score`; see journal/method-support.md."""
+    max_doubtful_score: float = 0.45
+    """The highest `match_score` of a doubtful pair of populations. It keeps `match_label_score` under 0.7."""
 
     # Lineages; see journal/method-lineages.md
     max_unshared_share: float = 0.1

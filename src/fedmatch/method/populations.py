@@ -13,7 +13,7 @@ from fedmatch.numerics.elementary import compute_exponential, compute_logarithm,
 from fedmatch.numerics.embedding import DIMENSION_COUNT
 from fedmatch.numerics.vectors import compute_mean, compute_row_dots, transform_rows
 
-_CHOICE_SHARPNESS = 25
+CHOICE_SHARPNESS = 25
 _MIN_OFFER = 0.1
 """If no population has more, the partner's filter selects a type that this site lacks."""
 _MIN_LINEAGE_SHARE, _MIN_SUBTYPE_SHARE = 0.003, 0.005
@@ -34,6 +34,10 @@ class Populations(NamedTuple):
     """The unit vector in the joint embedding."""
     selection: Array
     """The share of its meta-cells that the run's filter keeps. The lead replaces it by `measure_offers`."""
+    type_shares: Array
+    """The share of its meta-cells that have the types of the run's filter; 1 without a filter on types."""
+    coreceptors: Array
+    """1 for CD8 T cells, -1 for CD4 T cells, and otherwise 0."""
 
     def select_rows(self, rows: Array | slice) -> "Populations":
         return Populations(*(values[rows] for values in self))
@@ -45,6 +49,8 @@ _ENCODINGS: dict[str, tuple[float, type[np.integer]]] = {
     "signatures": (UNIT_SCALE, np.int8),
     "vectors": (UNIT_SCALE, np.int8),
     "selection": (UNIT_SCALE, np.int8),
+    "type_shares": (UNIT_SCALE, np.int8),
+    "coreceptors": (1, np.int8),
 }
 
 
@@ -85,11 +91,11 @@ def choose_partners(own: Populations, partner: Populations, agreement: Array) ->
     """Return, for each own population, the shares in which its cells would choose the partner's populations."""
     similarities = transform_rows(own.vectors, partner.vectors.T)
     return compute_softmax(
-        _CHOICE_SHARPNESS * (similarities + METHOD.link_weight * compare_links(own, partner, agreement))
+        CHOICE_SHARPNESS * (similarities + METHOD.link_weight * compare_links(own, partner, agreement))
     )
 
 
-def _find_quantile(values: Array, weights: Array, fraction: float) -> float:
+def find_quantile(values: Array, weights: Array, fraction: float) -> float:
     order = np.argsort(values, kind="stable")
     ends = np.cumsum(np.rint(weights[order] * FRACTION_SCALE).astype(np.int64))
     return float(values[order][np.searchsorted(ends, fraction * ends[-1])])
@@ -117,8 +123,8 @@ def measure_similarity(own: Populations, partner: Populations, agreement: Array)
     similarities = transform_rows(own.signatures, partner.signatures.T)
     chosen = compute_row_dots(choose_partners(own, partner, agreement), similarities)
     level = max(
-        _find_quantile(chosen, np.sqrt(own.shares), _LEVEL_QUANTILE),
-        _find_quantile(similarities.max(axis=0), np.sqrt(partner.shares), _LEVEL_QUANTILE),
+        find_quantile(chosen, np.sqrt(own.shares), _LEVEL_QUANTILE),
+        find_quantile(similarities.max(axis=0), np.sqrt(partner.shares), _LEVEL_QUANTILE),
         _MIN_LEVEL,
     )
     scale = METHOD.typical_similarity * compute_power(
@@ -148,13 +154,13 @@ def _fit_composition(own: Populations, partner: Populations, agreement: Array) -
         )
         for populations in (own, partner)
     )
-    logits = _CHOICE_SHARPNESS * transform_rows(right, left.T)
+    logits = CHOICE_SHARPNESS * transform_rows(right, left.T)
     kernel = compute_exponential(_SUBTYPE_SHARPNESS * (transform_rows(left, left.T) - 1))
     log_shares, log_ratios = compute_logarithm(own.shares + 1 / FRACTION_SCALE), np.zeros(len(left), np.float32)
     for _ in range(_SUBTYPE_ITERATION_COUNT):
         votes = transform_rows(partner.shares[None], compute_softmax(logits + log_shares + log_ratios))
         log_ratios = compute_logarithm(_compare_shares(kernel, votes, own.shares, _MIN_SUBTYPE_SHARE))
-    return log_ratios, _find_quantile(np.abs(log_ratios), own.shares, _DIFFERENCE_QUANTILE)
+    return log_ratios, find_quantile(np.abs(log_ratios), own.shares, _DIFFERENCE_QUANTILE)
 
 
 def _measure_subtype_deficit(own: Populations, partner: Populations, agreement: Array) -> Array:

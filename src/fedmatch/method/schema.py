@@ -29,7 +29,10 @@ Schema = dict[str, Field]
 
 _SCORES: Schema = {"scores": Field("int8", ("rows", DIMENSION_COUNT))}
 _HEADER: Schema = {"lineage_header": Field("uint16", (len(LineageHeader._fields),))}
-_OVERLAP = _HEADER | {"lineage_counts": Field("int32", (5, len(CALL_NAMES)))}
+_OVERLAP = _HEADER | {
+    "lineage_counts": Field("int32", (5, len(CALL_NAMES))),
+    "granulocyte_counts": Field("int32", (2,)),
+}
 _SAMPLE: Schema = {"lineages": Field("uint16", ("rows",)), "masses": Field("uint16", ("rows",))}
 _FILTER: Schema = {"selection_digest": Field("uint8", (32,))}
 _POPULATIONS: Schema = {
@@ -56,6 +59,8 @@ _FINAL_SUMMARY = (_FIT | _POPULATIONS) | {
     "population_signatures": Field("int8", ("populations", "links")),
     "population_vectors": Field("int8", ("populations", DIMENSION_COUNT)),
     "population_selection": Field("int8", ("populations",)),
+    "population_type_shares": Field("int8", ("populations",)),
+    "population_coreceptors": Field("int8", ("populations",)),
     "is_region": Field("uint8", (1,)),
     "is_mixed": Field("uint8", (1,)),
     "groups": Field("uint8", ("rows",)),

@@ -16,7 +16,7 @@ from fedmatch.method.site.model import SiteModel
 from fedmatch.numerics.derived import SourceArrays, derive_arrays
 from fedmatch.protocol.spec import SIDES, Link, Parameters, Side, Spec
 
-_EXPECTED_DIGEST = "3aeae6582849b119"
+_EXPECTED_DIGEST = "d7a0e7dd52ce6995"
 _METACELL_COUNT, _TYPE_COUNT, _COMPONENT_COUNT = 120, 6, 20
 _FEATURES = tuple("abcdefghijkl")
 

@@ -100,9 +100,9 @@ def _group_cells(sample: Sample, options: PrepareOptions, rules: Rules, workers:
     regions = find_regions(points, donors, max_count, floors, workers)
     if rules >= Rules.RELEASE_0_5 and not regions.metacell_counts.all():
         row_regions = Partition(sample.distinct.rows[regions.partition.order], regions.partition.offsets)
-        normalization, backgrounds, _ = embedding.model
+        normalization, backgrounds, _, gene_factor = embedding.model
         calls = call_regions(
-            sample.source, options, sample.value_scale, normalization, backgrounds, row_regions, workers
+            sample.source, options, sample.value_scale, normalization, backgrounds, gene_factor, row_regions, workers
         )
         regions, plan = plan_lineages(points, donors, regions, calls, options)
     is_mixed, shared_points = plan.cell_groups >= 0, points
@@ -205,7 +205,15 @@ def _call_pool_lineages(
     structure = find_structure(Graph(components, neighbors[:count]), components, count)
     shared = Partition(rows.order[: rows.offsets[count]], rows.offsets[: count + 1])
     return call_regions(
-        sample.source, options, sample.value_scale, model.normalization, model.backgrounds, shared, workers, structure
+        sample.source,
+        options,
+        sample.value_scale,
+        model.normalization,
+        model.backgrounds,
+        model.gene_factor,
+        shared,
+        workers,
+        structure,
     )
 
 
@@ -274,6 +282,8 @@ def fit_sample(
         metacells,
         model.backgrounds[features],
         pooled.noiseless_values if noise else None,
+        gene_factor=model.gene_factor,
+        pool_lineages=membership.lineages,
     )
     call_dataset = partial(call_lineages, source, options, model.normalization, workers=workers)
     lineages, lineage_arrays, call_cells = call_dataset(inputs)

@@ -1,4 +1,4 @@
-"""The lineage calls of a dataset. Those of meta-cells read only means that meet the floors."""
+"""The lineage calls of a dataset. Those of meta-cells read only means of groups that meet the floors."""
 
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -17,21 +17,35 @@ from fedmatch.datasets.preparation.partition import Partition
 from fedmatch.datasets.preparation.rules import Rules
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource, ValueScale
-from fedmatch.lineages.calls import call_cells, call_populations, find_admixed_lineages, find_omitted_lineages
+from fedmatch.lineages.calls import (
+    assign_lineages,
+    call_cells,
+    call_populations,
+    find_admixed_lineages,
+    find_omitted_lineages,
+)
 from fedmatch.lineages.evidence import (
     MarkerPanel,
     compute_gene_evidence,
+    convert_to_levels,
     estimate_unscaled_means,
     find_myeloid_progenitors,
     remove_ambient_keratins,
 )
-from fedmatch.lineages.names import LINEAGES, SOLID_TISSUE_LINEAGES, UNKNOWN_INDEX, normalize_lineages
+from fedmatch.lineages.names import (
+    CALL_NAMES,
+    GRANULOCYTE,
+    LINEAGES,
+    SOLID_TISSUE_LINEAGES,
+    UNKNOWN_INDEX,
+    normalize_declaration,
+    normalize_lineages,
+)
 from fedmatch.lineages.stored import DatasetLineages
 from fedmatch.lineages.tables import find_primary_granule_genes, find_program_genes, resolve_marker_names
-from fedmatch.numerics.elementary import compute_exponential
 from fedmatch.numerics.kernels import compile_kernel
 from fedmatch.numerics.structure import Structure
-from fedmatch.numerics.vectors import average_groups, divide_safely
+from fedmatch.numerics.vectors import average_groups
 from fedmatch.protocol.spec import Side
 
 
@@ -51,6 +65,10 @@ class LineageInput(NamedTuple):
     noiseless_values: Array | None = None
     """`values` before the noise of a donor floor."""
     rules: Rules = Rules.CURRENT
+    gene_factor: float = 1.0
+    """As in `Model`."""
+    pool_lineages: Array | None = None
+    """As in `PreparedDataset`."""
 
     @property
     def uses_first_rules(self) -> bool:
@@ -77,9 +95,7 @@ def _call_block(normalization: Normalization, panel: MarkerPanel, declared: tupl
 
 
 def _convert_to_levels(means: Array, normalization: Normalization) -> Array:
-    """Return the linear intensities of the normalised `means` of markers."""
-    levels = divide_safely(np.maximum(compute_exponential(means) - 1, 0), normalization.feature_factors)
-    return levels + np.maximum(normalization.feature_baselines, 0)
+    return convert_to_levels(means, normalization.feature_factors, normalization.feature_baselines)
 
 
 def _count_detected_genes(source: CellSource, inputs: LineageInput, workers: Workers) -> Array:
@@ -94,6 +110,17 @@ def _count_detected_genes(source: CellSource, inputs: LineageInput, workers: Wor
     return average_groups(counts[is_counted, None], populations, structure.population_count)[:, 0]
 
 
+def _find_hidden_lineages(structure: Structure, pool_lineages: Array, missing: set[str]) -> Array:
+    """Return bool[population, lineage]: the `missing` lineages that the plain means show in most of a population.
+
+    The floors can erase the genes of a lineage that few donors have. Its cells would then be matched to another.
+    """
+    counts = np.zeros((structure.population_count, len(CALL_NAMES)), np.int64)
+    np.add.at(counts, (structure.populations[: len(pool_lineages)], pool_lineages), 1)
+    is_majority = 2 * counts > counts.sum(axis=1, keepdims=True)
+    return np.logical_and(is_majority[:, :UNKNOWN_INDEX], [name in missing for name in LINEAGES])
+
+
 def call_lineages(
     source: CellSource, options: PrepareOptions, normalization: Normalization, inputs: LineageInput, workers: Workers
 ) -> tuple[DatasetLineages, Arrays, Callable[[Block], Array] | None]:
@@ -105,6 +132,7 @@ def call_lineages(
     if options.side == "rna":
         programs = _find_program_features(source.feature_names)
         has_levels = inputs.value_scale != "scaled" or not inputs.uses_first_rules
+        means = means * np.float32(inputs.gene_factor)
         if inputs.value_scale == "scaled":
             means = estimate_unscaled_means(means, inputs.backgrounds)
         program_means = [means[:, np.isin(inputs.feature_indices, program) & has_levels] for program in programs]
@@ -138,7 +166,13 @@ def call_lineages(
             ratios = panel.compute_ratios(_convert_to_levels(inputs.values.T, normalization), declared)
             admixed_masks = find_admixed_lineages(ratios, declared)
     calls = call_populations(evidence, options.side, declared, sizes[:shared_count], is_ambient)
-    lineages = calls.dataset
+    local: tuple[str, ...] = ()
+    if inputs.pool_lineages is not None and (missing := set(declared) - set(calls.dataset.shared)):
+        evidence = assign_lineages(evidence, _find_hidden_lineages(structure, inputs.pool_lineages, missing))
+        calls = call_populations(evidence, options.side, declared, sizes[:shared_count], is_ambient)
+        local = tuple(name for index, name in enumerate(LINEAGES) if name in missing and index in calls.indices)
+    declares_granulocytes = GRANULOCYTE in normalize_declaration(options.lineages or ())
+    lineages = replace(calls.dataset, local=local, declares_granulocytes=declares_granulocytes)
     if inputs.uses_first_rules:
         lineages = replace(lineages, unconfirmed=(), covered=())
     elif declared:
@@ -158,13 +192,14 @@ def call_regions(
     value_scale: ValueScale,
     normalization: Normalization,
     backgrounds: Array,
+    gene_factor: float,
     regions: Partition,
     workers: Workers,
     structure: Structure | None = None,
 ) -> Array:
     """Return the index into `CALL_NAMES` of each of the `regions` of input rows, or of its population in `structure`.
 
-    The calls read plain means, so they only group the cells and are never sent.
+    The calls read plain means, so they only group the cells and find a declared lineage that the floors hide.
     """
     features, sizes = find_lineage_features(source.feature_names, options.side), np.diff(regions.offsets)
     if len(features) == 0:
@@ -175,6 +210,7 @@ def call_regions(
     structure = structure or Structure(np.ones(len(sizes), np.float32), np.arange(len(sizes)))
     means = (sums.T / sizes).astype(np.float32)
     inputs = LineageInput(features, means, value_scale, structure, None, row_regions, backgrounds[features])
+    inputs = inputs._replace(gene_factor=gene_factor)
     lineages, arrays, _ = call_lineages(source, options, normalization, inputs, workers)
     return np.where(lineages.is_callable, arrays["metacell_lineages"], np.uint8(UNKNOWN_INDEX))
 
@@ -189,10 +225,10 @@ def _add_rows(block: Block, groups: Array, sums: Array) -> None:
 
 def apply_lineage_floor(lineages: DatasetLineages, floor: LineageFloor, options: PrepareOptions) -> DatasetLineages:
     """Remove the local lineages, which a few shared cells of other regions could otherwise stand for."""
+    names = {*floor.local, *lineages.local}
     kept = {
-        field: tuple(name for name in getattr(lineages, field) if name not in floor.local)
+        field: tuple(name for name in getattr(lineages, field) if name not in names)
         for field in ("shared", "possible", "unconfirmed")
     }
-    declared = normalize_lineages(options.lineages or ())
-    local = tuple(name for name in floor.local if name in declared)
+    local = tuple(name for name in normalize_lineages(options.lineages or ()) if name in names)
     return replace(lineages, **kept, local=local, is_mixed=bool(floor.mixed))

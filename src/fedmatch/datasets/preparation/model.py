@@ -10,12 +10,14 @@ from fedmatch.datasets.preparation.components import Projection, fit_projection,
 from fedmatch.datasets.preparation.denoising import Landmarks, denoise_cells, fit_whitening
 from fedmatch.datasets.preparation.donors import fit_donor_offsets, subtract_offsets
 from fedmatch.datasets.preparation.lineage_mixing import center_donors
+from fedmatch.datasets.preparation.lineages import find_lineage_features
 from fedmatch.datasets.preparation.mixing import compute_donor_penalty
-from fedmatch.datasets.preparation.normalization import Normalization, fit_normalization
+from fedmatch.datasets.preparation.normalization import Normalization, fit_normalization, normalize_block
 from fedmatch.datasets.preparation.pooling import fit_backgrounds
 from fedmatch.datasets.preparation.rules import Rules
 from fedmatch.datasets.preparation.scan import Sample
 from fedmatch.datasets.preparation.workers import Workers
+from fedmatch.lineages.evidence import compute_level_factor
 
 
 class Model(NamedTuple):
@@ -24,6 +26,8 @@ class Model(NamedTuple):
     normalization: Normalization
     backgrounds: Array
     projection: Projection
+    gene_factor: float
+    """The factor on the means that the lineage calls read. It is below 1 for large units, such as per million."""
 
 
 class Embedding(NamedTuple):
@@ -44,7 +48,12 @@ def _fit_model(sample: Sample, cells: Array, options: PrepareOptions, rules: Rul
     normalization = fit_normalization(blocks, feature_count, options.side, value_scale, rescales_genes)
     projection = fit_projection(blocks, donors, normalization, value_scale == "scaled", workers)
     is_released_raw = rules.has_strict_floors(options) and options.side == "rna" and normalization.is_identity
-    return Model(normalization, fit_backgrounds(blocks, normalization, is_averaged=is_released_raw), projection)
+    backgrounds, gene_factor = fit_backgrounds(blocks, normalization, is_averaged=is_released_raw), 1.0
+    if rules >= Rules.RELEASE_0_6 and options.side == "rna" and value_scale != "scaled":
+        features = find_lineage_features(sample.source.feature_names, options.side)
+        values = np.concatenate([normalize_block(block, normalization, features).values for block in blocks])
+        gene_factor = compute_level_factor(values[values > 0])
+    return Model(normalization, backgrounds, projection, gene_factor)
 
 
 def _pad_donors(offsets: Array, sample: Sample) -> Array:

@@ -14,7 +14,7 @@ class Rules(IntEnum):
     RELEASE_0_6 = 6
     """Under a donor floor, keeps each pool within one lineage and lowers the weight of a dominant donor.
 
-    Orders the cells outside the sample by their hashes.
+    Orders the cells outside the sample by their hashes. Calls lineages in any unit of genes, and despite the noise.
     """
     CURRENT = RELEASE_0_6
 

@@ -1,5 +1,7 @@
 """The lead's view of the two sites' lineages: their metrics in the report, and what they mean for the verdict."""
 
+import numpy as np
+
 from fedmatch.arrays import Arrays
 from fedmatch.errors import InputError
 from fedmatch.lineages.names import ELUSIVE_LINEAGES, SOLID_TISSUE_LINEAGES, UNKNOWN_INDEX, pack_masks
@@ -30,6 +32,7 @@ def measure_overlap(summaries: list[Arrays]) -> Metrics:
         metrics |= {
             f"{side}_lineage_doubts": [header.unidentified & absent, unconfirmed, header.omitted],
             f"{side}_lineage_local": [header.local],
+            f"{side}_lineage_granulocytes": summary["granulocyte_counts"] / np.maximum(rows[[0, 2]].sum(axis=1), 1),
             f"{side}_lineage_exemption": [header.is_exempt],
             f"{side}_lineages": [header.shared, header.is_declared, header.is_callable],
             f"{side}_lineage_shares": counts / counts.sum(),

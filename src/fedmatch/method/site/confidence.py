@@ -27,7 +27,7 @@ from fedmatch.numerics.elementary import compute_sigmoid
 from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
 from fedmatch.numerics.vectors import freeze_array, prefetch_rows
 
-_MIN_LOGIT, _CODES_PER_LOGIT = -5, 32
+_MIN_LOGIT, _CODES_PER_LOGIT, _MAX_CODE = -5, 32, 255
 _FRACTION_BIT_COUNT = 20
 _LOGIT_SCALE = _CODES_PER_LOGIT << _FRACTION_BIT_COUNT
 _SIMILARITY_SLOPE = round(_LOGIT_SCALE * METHOD.score_similarity_slope / SIMILARITY_SCALE)
@@ -38,6 +38,7 @@ _JUDGE_TYPE = np.dtype(
         ("sums", np.int16, MEAN_WIDTH),
         ("prefetched", np.int64),
         *((name, np.int32, INDEX_LIMIT) for name in ("query", "dots", "link_logits", "logits", "numbers", "masks")),
+        ("max_codes", np.int32, INDEX_LIMIT),
     ]
 )
 _SCRATCH = Scratch(_JUDGE_TYPE)
@@ -45,7 +46,7 @@ _SCRATCH = Scratch(_JUDGE_TYPE)
 
 def compute_code_scores() -> Array:
     """Return the `match_score` of each code."""
-    return compute_sigmoid(np.arange(256) / _CODES_PER_LOGIT + _MIN_LOGIT).astype(np.float16)
+    return compute_sigmoid(np.arange(_MAX_CODE + 1) / _CODES_PER_LOGIT + _MIN_LOGIT).astype(np.float16)
 
 
 class Evidence(NamedTuple):
@@ -53,7 +54,8 @@ class Evidence(NamedTuple):
     means: Array
     """The mean direction of the partners that each meta-cell's cells chose."""
     population_logits: Array
-    """int32[own population, partner's population]"""
+    max_codes: Array
+    """Both are int32[own population, partner's population]."""
     min_similarities: Array
     """For each own population, the similarity from which a cell is matched."""
 
@@ -63,7 +65,9 @@ def collect_evidence(final_state: Arrays, table: Array, means: Array, is_matched
     logits = METHOD.score_link_slope * final_state["link_similarities"] + METHOD.score_support_slope * support[:, None]
     logits += METHOD.score_intercept - _MIN_LOGIT + 0.5 / _CODES_PER_LOGIT
     min_similarities = np.where(is_matched, 1, 2 * SIMILARITY_SCALE)
-    return Evidence(table, means, (_LOGIT_SCALE * logits).astype(np.int32), min_similarities)
+    doubtful_code = np.count_nonzero(compute_code_scores() <= METHOD.max_doubtful_score) - 1
+    max_codes = np.where(final_state["is_doubtful"], doubtful_code, _MAX_CODE).astype(np.int32)
+    return Evidence(table, means, (_LOGIT_SCALE * logits).astype(np.int32), max_codes, min_similarities)
 
 
 @compile_inlined
@@ -86,10 +90,11 @@ def _average_neighbors(judge: Record, neighbors: Array, means: Array) -> None:
 
 
 @compile_inlined
-def _load_candidates(judge: Record, table: Array, rows: Array, population_logits: Array) -> None:
+def _load_candidates(judge: Record, table: Array, rows: Array, population_logits: Array, max_codes: Array) -> None:
     for index in range(CANDIDATE_COUNT):
         partner = table[rows[index]]
         judge.link_logits[index] = population_logits[partner.population]
+        judge.max_codes[index] = max_codes[partner.population]
         judge.numbers[index], judge.masks[index] = partner.pair_number, partner.lineage_mask
     for index in range(CANDIDATE_COUNT):
         partner = table[rows[index]]
@@ -103,6 +108,7 @@ def _judge_choices(
     table: Array,
     means: Array,
     population_logits: Array,
+    max_codes: Array,
     min_similarities: Array,
     offsets: Array,
     bounds: Array,
@@ -118,7 +124,7 @@ def _judge_choices(
     for group in range(len(rows)):
         population = populations[offsets[group]]
         judge.prefetched = prefetch_rows(means, neighbors[offsets[group] : offsets[group + 1]].reshape(-1))
-        _load_candidates(judge, table, rows[group], population_logits[population])
+        _load_candidates(judge, table, rows[group], population_logits[population], max_codes[population])
         min_choice = min_similarities[population] * INDEX_LIMIT
         for metacell in range(np.uint64(offsets[group]), np.uint64(offsets[group + 1])):
             _average_neighbors(judge, neighbors[metacell], means)
@@ -134,7 +140,7 @@ def _judge_choices(
                     codes[cell] = LINEAGE_CONFLICT
                 else:
                     code = (judge.logits[index] + _SIMILARITY_SLOPE * (choice // INDEX_LIMIT)) >> _FRACTION_BIT_COUNT
-                    pair_numbers[cell], codes[cell] = judge.numbers[index], min(max(code, 0), 255)
+                    pair_numbers[cell], codes[cell] = judge.numbers[index], min(max(code, 0), judge.max_codes[index])
 
 
 def judge_choices(

@@ -12,15 +12,18 @@ from fedmatch.lineages.stored import LineageMasks
 from fedmatch.method.lineages import LineageHeader, create_header, encode_header
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.site.dataset import CalledDataset
+from fedmatch.method.site.subtypes import call_subtypes
 
 
 class RunMasks(NamedTuple):
-    """uint16[meta-cell]. All are zero if a dataset has no usable calls."""
+    """An element for each meta-cell; the masks are uint16. All are zero if a dataset has no usable calls."""
 
     permitted: Array
     """The lineages that the partner of its cells may have."""
     offered: Array
     """The lineages of the partner's cells that may choose it. A cell that permits every lineage may choose any."""
+    coreceptors: Array
+    """As in `Subtypes`."""
 
 
 class LineageCalls:
@@ -36,6 +39,14 @@ class LineageCalls:
         self._distinct = further_masks[1] if len(further_masks) > 1 else evident
         self.indices, self._shared_count = dataset.metacell_lineages, dataset.shared_metacell_count
         self._covered = encode_lineages(dataset.lineages.covered)
+        is_granulocyte, is_mononuclear, self.coreceptors = call_subtypes(dataset, self.indices)
+        self._is_granulocyte = is_granulocyte & bool(self.header.is_declared and self.header.is_callable)
+        shared = slice(self._shared_count)
+        has_only_granulocytes = bool(self._is_granulocyte[shared].any() and not is_mononuclear[shared].any())
+        self.header = self.header._replace(has_only_granulocytes=has_only_granulocytes)
+
+    def _find_excluded_granulocytes(self, partner: LineageHeader) -> Array:
+        return self._is_granulocyte & self.header.excludes_granulocytes(partner)
 
     def find_unshared_metacells(self, partner: LineageHeader) -> Array:
         """Return the uint8 reason why each meta-cell has no lineage at the `partner`, or `MATCHED` if it has one.
@@ -47,9 +58,10 @@ class LineageCalls:
         reasons = np.full(len(self.indices), MATCHED, np.uint8)
         if not self.header.is_callable or not (partner.is_declared or partner.is_callable):
             return reasons
-        common = self.header.possible & partner.possible  # The partner leaves out a lineage that is only local here.
+        own, partner = self.header.restrict_lineages(partner), partner.restrict_lineages(self.header)
+        common = own.possible & partner.possible  # The partner leaves out a lineage that is only local here.
         is_missing, is_unclear = self.masks.likely & common == 0, self.masks.evident & common == 0
-        absent = (self.header.shared | self.header.unconfirmed) & ~partner.possible if self.header.is_declared else 0
+        absent = (own.shared | own.unconfirmed) & ~partner.possible if own.is_declared else 0
         is_ambiguous = np.where(self.indices == UNKNOWN_INDEX, absent & ~self._covered, self.masks.likely & absent) != 0
         reasons[is_ambiguous] = UNCLEAR_LINEAGE
         is_unclear |= self._admixed & absent != 0
@@ -61,7 +73,7 @@ class LineageCalls:
         ):
             if np.count_nonzero(is_evidence[counted]) >= METHOD.max_unshared_share * len(reasons[counted]):
                 reasons[decided][is_unclear[decided]] = UNCLEAR_LINEAGE
-        reasons[is_missing] = MISSING_LINEAGE
+        reasons[is_missing | self._find_excluded_granulocytes(partner)] = MISSING_LINEAGE
         return reasons
 
     def find_excluded_metacells(self, partner: LineageHeader) -> Array:
@@ -78,17 +90,17 @@ class LineageCalls:
         """
         masks = np.where(self.find_unshared_metacells(partner) == MATCHED, self.masks.permitted, np.uint16(FULL_MASK))
         if not (self.header.is_callable and partner.is_callable):
-            return RunMasks(0 * masks, 0 * masks)
+            return RunMasks(0 * masks, 0 * masks, 0 * self.coreceptors)
         shared, is_unknown = slice(self._shared_count), self.indices == UNKNOWN_INDEX
         called = int(np.bitwise_or.reduce(self.masks.likely[shared][~is_unknown[shared]]))
         missed = self.header.possible & (~called | encode_lineages(ELUSIVE_LINEAGES))
-        return RunMasks(masks, np.where(is_unknown, np.uint16(missed), masks))
+        return RunMasks(masks, np.where(is_unknown, np.uint16(missed), masks), self.coreceptors)
 
     def summarize_overlap(self, partner: LineageHeader, is_selected: Array) -> Arrays:
         """Return the lineage arrays of the first summary. `is_selected` has an element for each meta-cell.
 
         The rows of the counts are all shared meta-cells and the unshared ones, then the selected part of each, and
-        last the distinct ones that are not unshared.
+        last the distinct ones that are not unshared. The excluded granulocytes are counted with and without the filter.
         """
         shared = slice(self._shared_count)
         indices, is_unshared = self.indices[shared], self.find_unshared_metacells(partner)[shared] != MATCHED
@@ -100,4 +112,8 @@ class LineageCalls:
             indices[(self._distinct[shared] != 0) & ~is_unshared],
         )
         counts = [np.bincount(values, minlength=len(CALL_NAMES)) for values in groups]
-        return encode_header(self.header) | {"lineage_counts": np.array(counts, np.int32)}
+        is_granulocyte = self._find_excluded_granulocytes(partner)[shared]
+        return encode_header(self.header.restrict_lineages(partner)) | {
+            "lineage_counts": np.array(counts, np.int32),
+            "granulocyte_counts": np.array([is_granulocyte.sum(), is_granulocyte[is_selected[shared]].sum()], np.int32),
+        }

@@ -24,6 +24,7 @@ from fedmatch.method.row_groups import decode_groups, encode_groups
 from fedmatch.method.schema import EXCHANGE_ROUND_INDEX, FINAL_ROUND_INDEX
 from fedmatch.method.site.compactness import estimate_compactness
 from fedmatch.method.site.dataset import CalledDataset
+from fedmatch.method.site.doubts import SitePopulations, find_doubtful_pairs
 from fedmatch.method.site.frame import Frame, standardize_links
 from fedmatch.method.site.lineages import RunMasks
 from fedmatch.method.site.pls import Block
@@ -173,12 +174,15 @@ class RoundModel:
         projection = create_projection(self._dataset.smoothed_components, state["mean"], loadings)
         vectors, norms, sums = compute_directions(projection, self.restriction.metacells, structure.populations)
         compactness = estimate_compactness(self._dataset, self.restriction.metacells, loadings, norms)
+        selection = structure.average_populations(self._is_selected[:, None])[:, 0]
         populations = Populations(
             shares=(np.bincount(structure.populations) / len(order)).astype(np.float32),
             links=standardize_links(frame.population_links, state),
             signatures=frame.signatures,
             vectors=normalize_rows(sums.astype(np.float32)),
-            selection=structure.average_populations(self._is_selected[:, None])[:, 0],
+            selection=selection,
+            type_shares=np.ones_like(selection) if self._spec.selects_region(self._side) else selection,
+            coreceptors=structure.average_populations(self.masks.coreceptors[:, None])[:, 0],
         )
         shared_populations = populations.select_rows(slice(structure.shared_population_count))
         row_populations = structure.populations.take(order)
@@ -215,6 +219,8 @@ class RoundModel:
             is_offered = (populations.selection > 0) & (support > 0)
             support *= (compute_lineage_kernel(populations) * is_offered).max(axis=1) > 0.5
         partner_populations, partner_lineages = decode_groups(assignment, len(partner.shares), len(slots))
+        own_rows = SitePopulations(populations, self._structure.populations, self.masks.offered)
+        partner_rows = SitePopulations(partner, partner_populations, partner_lineages)
         return encode_populations(partner) | {
             **{name: state[name] for name in ("mean", "loadings", "weights")},
             **get_directions(assignment, len(slots)),
@@ -224,5 +230,6 @@ class RoundModel:
             "partner_lineages": partner_lineages,
             "partner_populations": partner_populations,
             "support": support,
+            "is_doubtful": find_doubtful_pairs(own_rows, partner_rows, agreement).astype(np.uint8),
             "link_similarities": compare_links(populations, partner, agreement),
         }
