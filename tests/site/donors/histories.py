@@ -189,6 +189,8 @@ class History:
             return {"--reassign-donors": []}
         if "has the cell names" in message and dataset.sources[0].layout == "row numbers":
             return {f"--unrelated-to={name}": [] for name in re.findall(r"--unrelated-to (\S+)", message)}
+        if "has the cell names" in message and "--reassign-donors" in message and is_correction:
+            return {"--reassign-donors": []}
         raise AssertionError(f"the refusal names no remedy: {message}")
 
     def _import_source(self, dataset, source, options, is_correction=False):

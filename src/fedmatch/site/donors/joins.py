@@ -6,6 +6,7 @@ A stored cell is the source's cell if they have
 3. the same name, if the source repeats the cell's batch and no values contradict the names.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from itertools import compress
 from typing import NamedTuple
@@ -19,6 +20,7 @@ from fedmatch.datasets.donor_ids import normalize_id
 from fedmatch.datasets.sources.annotations import count_codes
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.datasets.sources.cell_names import hash_names
+from fedmatch.datasets.sources.matrices import collect_rows
 from fedmatch.datasets.store.manifest import Batch, SourceFile
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.site.donors.copies import Comparison, Copy
@@ -106,11 +108,7 @@ class Join(NamedTuple):
 
 
 def hash_cell_names(source: CellSource) -> Array:
-    hashes, start = np.empty(source.cell_count, np.uint64), 0
-    for names in source.iterate_cell_names():
-        hashes[start : start + len(names)] = hash_names(names)
-        start += len(names)
-    return hashes
+    return collect_rows(map(hash_names, source.iterate_cell_names()), (source.cell_count,), np.uint64)
 
 
 def join_keys(keys: Array, other_keys: Array) -> Array:
@@ -189,7 +187,7 @@ class _VersionJoiner:
         rows = slice(None) if len(stored.hashes) == cell_count else is_remaining
         self._donors, self._ranges = stored.donor_indices[rows], _list_batch_ranges(version, cell_count)
         blocks = _iterate_name_hashes(layout, version, is_remaining, self._ranges) if cell_count else ()
-        self._names = np.concatenate([np.zeros(0, np.uint64), *blocks])
+        self._names = collect_rows(blocks, (cell_count,), np.uint64)
         self._matches = CellMatches.find(source.name_hashes, comparison.hashes, self._names, stored.hashes[rows])
 
     def _select_copied_cells(self, cells: slice, source_rows: Array) -> Array:
@@ -199,14 +197,18 @@ class _VersionJoiner:
         """
         positions = {value: index for index, value in enumerate(self._comparison.stored.donors)}
         copies = [(positions[copy.stored_donor] << 32) + copy.donor_index for copy in self._comparison.copies]
-        is_copied, donors = source_rows >= 0, self._donors[cells]
-        pairs = (donors[is_copied].astype(np.int64) << 32) + self._source.donor_indices[source_rows[is_copied]]
-        is_copied[is_copied] = is_of_copy = np.isin(pairs, copies)
-        if len(self._ranges) > 1 and is_copied.any():
-            pairs, counts = np.unique(pairs[is_of_copy], return_counts=True)
-            sizes = count_codes(donors, len(positions))[pairs >> 32]
-            source_sizes = count_codes(self._source.donor_indices, len(self._source.values) + 1)[pairs & 0xFFFFFFFF]
-            is_copied &= (2 * counts > np.minimum(sizes, source_sizes)).any()
+        is_copied, donors, counts = source_rows >= 0, self._donors[cells], Counter[int]()
+        for block in list_ranges(len(donors), _BLOCK_CELL_COUNT):
+            pairs = (donors[block].astype(np.int64) << 32) + self._source.donor_indices[source_rows[block]]
+            is_copied[block] &= np.isin(pairs, copies)
+            distinct, pair_counts = np.unique(pairs[is_copied[block]], return_counts=True)
+            counts.update(dict(zip(distinct.tolist(), pair_counts.tolist(), strict=True)))
+        if len(self._ranges) > 1 and counts:
+            sizes = count_codes(donors, len(positions))
+            source_sizes = count_codes(self._source.donor_indices, len(self._source.values) + 1)
+            is_copied &= any(
+                2 * count > min(sizes[key >> 32], source_sizes[key & 0xFFFFFFFF]) for key, count in counts.items()
+            )
         return is_copied
 
     def _has_donors_of_batch(self, cells: slice, source_rows: Array) -> bool:
