@@ -8,6 +8,7 @@
 - **Fix.** The ledger has indices by name and by id. A status has at most 500 characters of a filter and 4,000 of a
   reason. Only the runs that a query can select need a quorum. A list's timeout grows with its length, the server stops
   between pages once the connection has closed, and `wait_for_run` retries the lookup.
+  `check` at a site or a researcher fails if its servers differ from the sites', which had caused the unreadable run.
 - **Tests.** `tests/simulator/cluster/test_list_limits.py`; `count_instructions` in `tests/replication/test_ledger.py`
   shows that a lookup does not grow with the history.
 - **Cost.** Two more indices. A list of 10,000 runs, or with the unfinished ones, waits up to 44 s for a hung server that

@@ -155,7 +155,9 @@ def test_overviews_of_several_servers_are_merged():
         ],
     )
     assert nodes.servers == [Server("a", "online", 2, 0), Server("b", "online", 1, 1), Server("c", "offline")]
-    assert [(site.state, len(site.datasets)) for site in nodes.sites] == [("online", 1), ("partial", 1), ("offline", 1)]
+    assert [(site.state, len(site.datasets)) for site in nodes.sites] == [("online", 1), ("partial", 1), ("offline", 0)]
+    (site,) = merge_overviews(["a"], [Overview("a", (create_site("rna-2", False),), ())]).sites
+    assert (site.state, len(site.datasets)) == ("offline", 1)  # No other server can know of an edit of its policy.
     assert [(shard.state, shard.server) for shard in nodes.shards] == [("busy", "b")]
 
 

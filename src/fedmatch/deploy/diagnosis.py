@@ -338,6 +338,11 @@ def _check_server(directory: Path, config: NodeConfig, server: ServerAddress) ->
     # A refusal of the role comes after both certificates have been accepted.
     if status != 200 and not (status == 403 and data.endswith(b"must have the role researcher")):
         raise UnavailableError(f"status {status}: {data.decode(errors='replace')}")
+    if read_identity(directory).role in ("site", "researcher"):
+        status, data = endpoint.post_request(api.SERVERS_PATH, b"", timeout_seconds=_TIMEOUT_SECONDS)
+        expected = msgspec.msgpack.decode(data, type=frozenset[str]) if status == 200 else frozenset()
+        if expected and expected != {address.name for address in config.servers}:
+            raise InputError(api.describe_other_servers(expected))
     return f"reached {server.url} {route}; both certificates were accepted"
 
 

@@ -11,6 +11,8 @@ from fedmatch.protocol.text import escape_text
 
 API_PATH = "/v1/api"
 MEMBERSHIP_PATH = "/v1/membership"
+SERVERS_PATH = "/v1/servers"
+"""Any node posts an empty body there, and gets the servers in the sites' node.toml. Release 0.5.0 lacks it."""
 MEMBERSHIP_PARAMETER = "membership"
 """The query parameter with the version of the sender's membership."""
 OUTDATED_MEMBERSHIP_STATUS_CODE = 409

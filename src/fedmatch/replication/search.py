@@ -90,13 +90,13 @@ def search_runs(
 
 def collect_datasets(overviews: Iterable[Overview]) -> dict[str, DatasetInfo]:
     """Return by SITE/DATASET the datasets in each site's newest catalog."""
-    return {f"{site.name}/{info.name}": info for site in _select_newest_sites(overviews) for info in site.datasets}
+    return {f"{site.name}/{info.name}": info for site in select_newest_sites(overviews) for info in site.datasets}
 
 
 def list_unknown_catalogs(overviews: Collection[Overview], servers: Iterable[str] = ()) -> dict[str, str]:
     """Return why each site's catalog may predate an edit of its policy, which any of `servers` may have received."""
     absent_servers, reasons = set(servers).difference(overview.server for overview in overviews), {}
-    for site in _select_newest_sites(overviews):
+    for site in select_newest_sites(overviews):
         if site.is_catalog_outdated:
             reasons[site.name] = describe_outdated_catalog(site.name)
         elif absent_servers and site.datasets and not site.is_connected:
@@ -104,7 +104,7 @@ def list_unknown_catalogs(overviews: Collection[Overview], servers: Iterable[str
     return reasons
 
 
-def _select_newest_sites(overviews: Iterable[Overview]) -> list[SiteInfo]:
+def select_newest_sites(overviews: Iterable[Overview]) -> list[SiteInfo]:
     views = defaultdict[str, list[SiteInfo]](list)
     for site in (site for overview in overviews for site in overview.sites):
         views[site.name].append(site)

@@ -13,6 +13,7 @@ from fedmatch.errors import FedmatchError
 from fedmatch.protocol.api import Overview, RunStatus
 from fedmatch.protocol.spec import Side
 from fedmatch.replication.client import IncompleteListError
+from fedmatch.replication.search import list_unknown_catalogs, select_newest_sites
 
 RUN_COUNT = 200
 _Value = TypeVar("_Value")
@@ -141,11 +142,10 @@ def merge_overviews(server_names: Sequence[str], overviews: Sequence[Overview]) 
         for shard in overview.shards:
             if shard.name not in shards or shard.is_busy or (shard.is_home and shards[shard.name].state == "idle"):
                 shards[shard.name] = Shard(shard.name, "busy" if shard.is_busy else "idle", overview.server)
-        for site in overview.sites:
-            if site.is_connected or not datasets.get(site.name):  # The catalog of a disconnected site may be outdated.
-                datasets[site.name] = [
-                    Dataset(info.name, info.side, info.cell_count, info.lineages) for info in site.datasets
-                ]
+    unknown_catalogs = list_unknown_catalogs(overviews, servers)
+    for site in select_newest_sites(overviews):
+        infos = () if site.name in unknown_catalogs else site.datasets
+        datasets[site.name] = [Dataset(info.name, info.side, info.cell_count, info.lineages) for info in infos]
     worker_counts = {s.name: s.worker_counts for overview in overviews for s in overview.sites if s.is_connected}
     listing_sites = {s.name for overview in overviews for s in overview.sites if s.is_researcher_listed}
     sites = []

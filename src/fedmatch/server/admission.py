@@ -14,6 +14,8 @@ _MAX_DRIVER_COUNT = 48
 _BLOCKED_SECONDS = 2.0
 """If a full site or server has started no run for this long, slow runs hold its capacity."""
 _MAX_BLOCKED_DRIVER_COUNT = 4 * _MAX_DRIVER_COUNT
+_LARGE_SUMMARY_BYTES, _MAX_SUMMARY_BYTES = 8 << 20, 384 << 20
+"""A run with larger summaries than the first waits while the driven runs' take the second, which a solve copies."""
 _MAX_ENDING_PAIR_COUNT, _MAX_ENDING_COUNT = 256, 1024
 """A withdrawal or a cancelled atlas stops thousands of runs at once. These bound their drivers, and a pass's work."""
 
@@ -22,7 +24,7 @@ class Admission:
     """Counts the driven runs of each site, pair of sites and researcher."""
 
     def __init__(self, server: str) -> None:
-        self.driver_count = 0
+        self.driver_count = self._summary_bytes = 0
         self._server = server
         self._counts = Counter[Hashable]()
         self._ranks: dict[str, tuple[str, int]] = {}
@@ -32,6 +34,7 @@ class Admission:
 
     def add_run(self, run: ActiveRun) -> None:
         """The run's rank follows those of its researcher's other runs. A researcher's first run waits for no other."""
+        self._summary_bytes += run.summary_bytes
         if run.record.is_stopped:  # It sends no arrays, and so needs no rank.
             self.count_run(run.record.request, 1)
             return
@@ -42,6 +45,7 @@ class Admission:
         self.count_run(request, 1)
 
     def remove_run(self, run: ActiveRun) -> None:
+        self._summary_bytes -= run.summary_bytes
         self._ranks.pop(run.record.run_id, None)
         self.count_run(run.record.request, -1)
 
@@ -80,6 +84,9 @@ class Admission:
                 return f"site {site}"
         is_full = self.driver_count >= max_driver_count + reserve and not self._may_exceed_limit(request, None)
         return f"server {self._server}" if is_full else None
+
+    def has_memory(self, run: ActiveRun) -> bool:
+        return run.summary_bytes < _LARGE_SUMMARY_BYTES or self._summary_bytes < _MAX_SUMMARY_BYTES
 
     def may_end_run(self, request: RunRequest) -> bool:
         """Return whether a stopped run may get a driver, which needs no capacity for rounds."""

@@ -46,6 +46,8 @@ class ActiveRun:
     driver: asyncio.Task[None] | None = None
     rank: int = 0
     """The position of the current attempt's arrays on a saturated link."""
+    summary_bytes: int = 0
+    """The estimated size of a round's two summaries. It changes only while the run has no driver."""
     is_computing: bool = False
     pause: RejectionError | None = None
     """Why the last attempt failed; cleared by progress."""

@@ -14,6 +14,8 @@ from prometheus_client import Gauge
 
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.records import RunRequest
+from fedmatch.protocol.sizes import estimate_summary_bytes
 from fedmatch.protocol.spec import SIDES
 from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.replication.quorum import describe_missing_pulls, is_read_quorum
@@ -158,10 +160,23 @@ class Scheduler:
             max_open_runs = {site: s.max_open_runs for site in request.sites if (s := self.sites.get_status(site))}
             limit = self._admission.find_limit(request, len(self.shards.shards), max_open_runs)
             if limit is None:
+                run.summary_bytes = run.summary_bytes or self._estimate_summary_bytes(request)
+                limit = None if self._admission.has_memory(run) else f"server {self.name}"
+            if limit is None:
                 self._start_driver(run)
             else:
                 queue_lengths[limit] += 1
                 run.queue_reason = f"waiting for capacity at {limit}, at position {queue_lengths[limit]} of its queue"
+
+    def _estimate_summary_bytes(self, request: RunRequest) -> int:
+        """A dataset that its site no longer publishes counts with the size of its partner."""
+        counts = [
+            info.metacell_count
+            for side in SIDES
+            for info in self.sites.catalogs.get(request.get_site(side), messages.Catalog(())).datasets
+            if info.digest == request.spec.get_dataset(side)
+        ]
+        return estimate_summary_bytes(request.spec, [counts[0], counts[-1]] if counts else [])
 
     def _start_driver(self, run: ActiveRun) -> None:
         request = run.record.request

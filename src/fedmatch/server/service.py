@@ -82,6 +82,12 @@ async def serve_server(directory: Path) -> None:
         decode = msgspec.msgpack.Decoder(messages.GetAtlasParts).decode
         return await create_response(lambda: atlas_api.read_parts(site, decode(body)))
 
+    async def send_configured_servers(request: web.Request) -> web.Response:
+        """A signed membership replaces every node.toml."""
+        get_request_identity(request)
+        servers = frozenset() if members.membership.version else members.list_configured_servers()
+        return web.Response(body=msgspec.msgpack.encode(servers))
+
     @web.middleware
     async def check_membership(request: web.Request, handler: Handler) -> web.StreamResponse:
         """The second check covers a write that may have missed the copy of this server's records to a new holder."""
@@ -127,6 +133,7 @@ async def serve_server(directory: Path) -> None:
     application.router.add_get(messages.SITE_PATH, accept_site)
     application.router.add_get(messages.SHARD_PATH, accept_shard)
     application.router.add_post(api.API_PATH, researcher_api.handle_request)
+    application.router.add_post(api.SERVERS_PATH, send_configured_servers)
     application.router.add_post(ATLAS_PATH, atlas_api.handle_request)
     application.router.add_post(OUTDATED_ATLAS_PATH, atlas_api.refuse_outdated_client)
     application.router.add_post(messages.WITHDRAWALS_PATH, store_withdrawals)

@@ -137,7 +137,7 @@ def patch_atlas_environment():
         releases: {"validate_content": lambda *_: None},
         shard: {"_align": _align_summaries},
         api: {"get_request_identity": Network.get_request_identity},
-        Client: {"list_datasets": _list_datasets},
+        Client: {"_list_all_datasets": _list_datasets},
         plan: {"resolve_links": lambda *_, **__: SimpleNamespace(links=())},
     }
     with ExitStack() as stack:

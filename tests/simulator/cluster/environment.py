@@ -14,7 +14,6 @@ from queue import Empty
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock, patch
 
-from fedmatch.client import Client
 from fedmatch.deploy import servers as operator
 from fedmatch.protocol.messages import Catalog
 from fedmatch.replication import site_state
@@ -124,7 +123,6 @@ def _list_replacements(loop, network, databases):
             "accept": network.accept,
             "get_request_identity": network.get_request_identity,
         },
-        Client: {"_list_all_datasets": lambda client: client.list_datasets()},
         api: {"get_request_identity": network.get_request_identity},
         transfers: {"get_request_identity": network.get_request_identity},
         shard: {

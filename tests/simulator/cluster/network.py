@@ -228,7 +228,7 @@ class Network:
             connection.close()
 
     async def _post_request(self, server, path, body, timeout_seconds):
-        self.message_counts[msgspec.msgpack.decode(body)["type"]] += 1
+        self.message_counts[msgspec.msgpack.decode(body)["type"] if body else path] += 1
         async with _limit_time(server, timeout_seconds):
             await asyncio.wait([task := await self._start_request(server, path, read=partial(asyncio.sleep, 0, body))])
             await self._traverse_route(server, CURRENT_PROCESS.get().name)

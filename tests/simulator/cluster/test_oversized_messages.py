@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from fedmatch.protocol import messages
+from fedmatch.server.admission import Admission
 from fedmatch.transport.connection import MessageTooLargeError
 from tests.simulator.cluster.network import MemoryConnection
 from tests.simulator.cluster.scenario import simulate_scenario
@@ -32,3 +33,20 @@ def test_run_fails_and_names_the_option(monkeypatch, is_too_large):
 
     monkeypatch.setattr(MemoryConnection, "call", call_with_limit)
     simulate_scenario(execute_schedule)
+
+
+def test_server_drives_only_as_many_large_runs_as_fit_its_memory(monkeypatch):
+    def add_run(admission, run, add_run=Admission.add_run):
+        add_run(admission, run)
+        driver_counts.append(admission.driver_count)
+
+    async def execute_schedule(scenario):
+        await scenario.submit_runs(8)
+        for run_id in scenario.checker.runs:
+            assert (await scenario.call_client("wait_for_run", run_id)).state == "succeeded"
+
+    driver_counts = []
+    monkeypatch.setattr(Admission, "add_run", add_run)
+    monkeypatch.setattr("fedmatch.server.scheduler.estimate_summary_bytes", lambda *_: messages.MAX_MESSAGE_BYTES)
+    simulate_scenario(execute_schedule, 1)
+    assert max(driver_counts) == 3

@@ -85,7 +85,7 @@ def prepare_dataset(
                 f"the matrix is empty: it has {source.cell_count} cells and {len(source.feature_names)} features"
             )
         _check_cell_count(source.cell_count, "cells", options)
-        check_preparation_limits(source.cell_count, options)
+        check_preparation_limits(source.cell_count, source.feature_names, options)
         create_directory(output_directory.parent)
         directory = Path(tempfile.mkdtemp(".tmp", f".{output_directory.name}.", output_directory.parent))
         inherit_owner(directory)

@@ -85,10 +85,15 @@ class Staging(StagingArea):
         self.workers = workers
 
     def require_preparation(
-        self, cell_count: int, options: PrepareOptions, imported_bytes: int = 0, checkpoint_bytes: int = 0
+        self,
+        cell_count: int,
+        feature_names: Sequence[str],
+        options: PrepareOptions,
+        imported_bytes: int = 0,
+        checkpoint_bytes: int = 0,
     ) -> None:
         """Require the memory and the space for preparing `cell_count` cells, after importing `imported_bytes`."""
-        check_preparation_limits(cell_count, options)
+        check_preparation_limits(cell_count, feature_names, options)
         dataset_bytes = estimate_dataset_size(cell_count, options)
         temporary_bytes = estimate_temporary_size(cell_count, options, imported_bytes) - checkpoint_bytes
         self.require_space(imported_bytes + dataset_bytes, max(temporary_bytes, 0), dataset_bytes)
@@ -165,7 +170,9 @@ class Staging(StagingArea):
             inputs = source, state.digest, options, value_scale, interpretation, column_names, feature_names
             if not (recorded := self.find_import(*inputs)):
                 imported_bytes = estimate_batch_size(cells, len(column_names))
-                self.require_preparation(earlier_cell_count + cells.cell_count, options, imported_bytes)
+                self.require_preparation(
+                    earlier_cell_count + cells.cell_count, cells.feature_names, options, imported_bytes
+                )
             omitted_donors = select_omitted(cells)
             if recorded and recorded.omitted_donors == sorted(omitted_donors):
                 return recorded.manifest

@@ -79,7 +79,9 @@ def prepare_cells(
     inputs = plan.manifest, plan.options, secret, linkable_features, expected_digest
     checkpoints = staging.open_checkpoints(cell_count, *inputs)
     checkpoint_bytes = sum(path.stat().st_size for path in checkpoints.rglob("*"))
-    staging.require_preparation(cell_count, plan.options, checkpoint_bytes=checkpoint_bytes)
+    staging.require_preparation(
+        cell_count, plan.manifest.feature_names, plan.options, checkpoint_bytes=checkpoint_bytes
+    )
     with suppress(InputError):
         verify_dataset(dataset := load_dataset(checkpoints / "dataset"))
         return dataset
