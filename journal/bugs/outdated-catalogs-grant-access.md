@@ -7,11 +7,10 @@
 - **Cause.** No quorum stores a catalog, but any received one was trusted. The site's report that its catalog is outdated
   was held in memory, and only some readers looked at it.
 - **Fix.** A reply names the catalogs that their sites have not confirmed after the request. For those, the client needs
-  every server of the run, and none with a newer version; this applies to statuses, records, lists and `list_datasets`.
+  every server of the run, and none with a newer version; this applies to statuses, records, lists, datasets, plans and the dashboard.
   The server checks visibility again after its wait. The mark of an outdated catalog is stored with the catalog, and an
   atlas is not planned while a site has it.
 - **Tests.** The last three tests of `tests/simulator/cluster/test_shared_runs.py`.
 - **Cost.** While a site and a server are both absent, other researchers' runs with that site, all reports of its runs and
   its datasets are unavailable. The status of one's own runs is not affected. Storing each edit at a majority would avoid
-  that, but an edit must apply at once, also at a site that reaches one server. The dashboard and the plan of a run still
-  take the newest catalog of the servers that answer.
+  that, but an edit must apply at once, also at a site that reaches one server.

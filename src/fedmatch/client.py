@@ -26,6 +26,7 @@ from fedmatch.protocol.atlas_api import AtlasStatus
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.prefixes import expand_run_id
 from fedmatch.protocol.records import (
+    MAX_STATEMENT_BYTES,
     RUN_ID_PATTERN,
     RUN_NAME_PATTERN,
     RunCommand,
@@ -115,7 +116,11 @@ class Client:
     def _sign_statement(self, statement: RunRequest | RunCommand | ReleaseRequest) -> Signed:
         from fedmatch.pki.signatures import sign_message  # Slow to import, and `run status` does not need it.
 
-        body = encode_request(statement)
+        if len(body := encode_request(statement)) > MAX_STATEMENT_BYTES:
+            raise InputError(
+                f"the request takes {len(body):,} bytes, but the limit is {MAX_STATEMENT_BYTES:,}; use fewer links, "
+                "genes for each link or filter values"
+            )
         return Signed(body, *sign_message(self._directory, body))
 
     def _place_request(self, request: RunRequest, server: str, sites: Iterable[api.SiteInfo]) -> RunRequest:

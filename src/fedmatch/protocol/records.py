@@ -17,6 +17,7 @@ from fedmatch.protocol.spec import SIDES, Link, RoundReport, Side, Spec
 from fedmatch.protocol.versions import compute_digest, compute_spec_digest
 
 MAX_ROUND_COUNT = 64
+MAX_STATEMENT_BYTES = 1 << 17
 MAX_WITHDRAWAL_NOTICE_COUNT = 500
 """The most withdrawals that a site names in one record. Its servers hold every withdrawal besides."""
 MAX_DELIVERY_COUNT = 1024
@@ -44,7 +45,7 @@ TerminalState = Literal["succeeded", "failed", "refused", "cancelled"]
 class Signed(msgspec.Struct, frozen=True, dict=True):
     """An encoded statement with the signature and the certificate of its author."""
 
-    body: Annotated[bytes, msgspec.Meta(max_length=1 << 17)]
+    body: Annotated[bytes, msgspec.Meta(max_length=MAX_STATEMENT_BYTES)]
     certificate: Annotated[bytes, msgspec.Meta(max_length=1 << 13)]
     signature: Annotated[bytes, msgspec.Meta(max_length=1 << 10)]
 

@@ -205,6 +205,10 @@ class QuorumClient(ServerPool):
                 break
         if not replies:
             raise combine_errors(errors)
+        absent_sites = [site.name for site in sites if not site.is_connected]
+        if absent_sites and (failures := [error for error in errors if isinstance(error, UnavailableError)]):
+            cause = describe_unconfirmed_policies(absent_sites, ["a server that has not answered"])
+            raise combine_errors([UnavailableError(cause), *failures])
         return list(replies)[-1], sites
 
     @_repeat_for_new_servers

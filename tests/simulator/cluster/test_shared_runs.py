@@ -220,6 +220,8 @@ def test_servers_that_have_missed_an_edit_show_nothing_without_the_site_or_the_s
         for method in ("get_status", "get_record"):
             with pytest.raises(UnavailableError, match="policies: rna-1; server-1 may know of an edit"):
                 await call_as_colleague(scenario, method, run_id)
+        with pytest.raises(UnavailableError, match="policies: rna-1; a server that has not answered may know"):
+            await call_as_colleague(scenario, "plan_run", *SITES[:2])
         with pytest.warns(UserWarning, match="policies: rna-1; server-1 may know of an edit"):
             assert await list_as_colleague(scenario) == []
         with pytest.warns(UserWarning, match="datasets of site rna-1 are omitted"):
