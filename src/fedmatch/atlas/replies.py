@@ -127,7 +127,8 @@ class AtlasReplies:
         A later version need not have the sites of this one, but a write quorum of these holds the proposal for it.
         """
         if (current := history.current) is None or current.is_removed:
-            others = [*others, *(item for item in history.records.values() if not get_decisions(item).is_started)]
+            version = current.record.header.version if current else 0
+            others = [*others, *(item for item in history.records.values() if item.header.version > version)]
             site_sets: list[Set[str]] = [self._known_sites]
         else:
             is_undecided = "supersede" in current.record.actions and not history.find_open_proposal()

@@ -44,6 +44,13 @@ async def submit_atlas(scenario, **options):
     return await scenario.call_client("submit_atlas", "immune", "label", **options)
 
 
+def create_version(client, sites):
+    settings = AtlasSettings("label", selection=tuple(sites))
+    datasets = plan.select_datasets(settings, client._list_datasets())
+    requests = plan.plan_requests("researcher", settings, datasets)
+    return plan.create_version("immune", 1, settings, datasets, requests, client._sign_statement)
+
+
 async def interleave_command(scenario, write_index, interrupt, method, *arguments, **options):
     """Call `interrupt()` just before the write with `write_index` of the client's `method`."""
     client, indices = scenario.consortium.create_client("client"), itertools.count()
@@ -117,6 +124,23 @@ def test_losing_submission_starts_no_run():
         await complete_atlas(scenario)
         layout = get_layout(scenario, SITES[2])
         assert (list_site_records(layout), summarize_atlases(layout)) == ([], [])
+
+    simulate_without_shards(execute_schedule, 3)
+
+
+def test_absent_site_of_a_losing_submission_does_not_block_the_name():
+    async def execute_schedule(scenario):
+        client = scenario.consortium.create_client("client")
+        await submit_atlas(scenario, datasets=SITES[:2])
+        loser = create_version(client._atlases, SITES[::2])
+        proposal = client._atlases._sign_statement(decisions.create_start_proposal(loser.key))
+        write = client._atlases._servers.confirm_record, replace(loser, signed_proposals=(proposal,))
+        await scenario.consortium.start_researcher("client", *write)
+        await scenario.call_client("cancel_atlas", "immune")
+        await scenario.call_client("remove_atlas", "immune")
+        scenario.kill_nodes(SITES[2])
+        await scenario.restart_nodes(*SERVERS)
+        assert (await submit_atlas(scenario, datasets=SITES[:2])).version == 2
 
     simulate_without_shards(execute_schedule, 3)
 
@@ -317,10 +341,7 @@ def test_revoked_certificate_fails_an_unfinished_atlas_and_one_update_completes_
 def test_late_cancellation_of_the_previous_release_changes_no_outcome():
     async def execute_schedule(scenario):
         client = scenario.consortium.create_client("client")._atlases
-        sign, settings, datasets = client._sign_statement, AtlasSettings("label"), client._list_datasets()
-        record = plan.create_version(
-            "immune", 1, settings, datasets, plan.plan_requests("researcher", settings, datasets), sign
-        )
+        sign, record = client._sign_statement, create_version(client, SITES)
         record = AtlasRecord(sign(replace(record.header, needs_decision=False)), record.runs)
         write = partial(scenario.consortium.start_researcher, "client", client._servers.confirm_record)
         await write(record)
