@@ -55,3 +55,30 @@ A run whose labels arrive just as a donor is withdrawn can be shown as failed an
 
 **Requests.** Without rivals, a cancellation or an end takes three confirmed writes of two requests each, a submission four, and an
 update five. Each took one before.
+
+**Time.** `python -m benchmarks.atlas` with 6 sites of 5,000 cells and three servers, four times in turn, on four cores of a machine
+with a load of 30 to 75. The exports were equal.
+
+| Seconds until | Before | After |
+|---|---|---|
+| The submission returns | 0.3 to 0.4 | 0.6 to 0.7 |
+| The atlas has succeeded | 4.8, 5.9, 6.2, 6.7 | 5.8, 7.2, 7.3, 7.6 |
+
+The servers' CPU time rose from 0.15 to 0.19 s for each run to 0.22 to 0.26 s. With a record of 2,500 runs, a server needs 0.2 to
+0.3 s to merge and index one proposal. A whole atlas of that size was not timed again.
+
+**Storage.** The record of a version that loses, or whose command stops before its proposal, stays at the servers and sites.
+
+## Checks
+
+- `tests/atlas/test_proposals.py` searches all interleavings of two clients up to round 4, and refutes two shorter protocols. A
+  separate model with three clients (338,735 states) found no violation of `choose_proposal` either.
+- The simulator's `--atlases` lets two clients send random commands to one name, under its faults and changes of servers. The code
+  before this change violated a promise in 9 of 20 seeds: lost updates, a forked version, a success that became a cancellation,
+  runs that went back, and a version that failed. The new code did so in none of 199 seeds, with 165 lost disks and 116 completed changes of servers.
+- The fault check's cluster `atlases` has the same two clients. With 24 and 100 faults on real processes, their 212 replies had no violation.
+
+## Open
+
+A submission does not wait for every absent site, so it can reuse a name whose only remaining copies are at such sites. When they
+return, the higher version hides the other atlas. Waiting would let one site that has never connected block every new atlas.

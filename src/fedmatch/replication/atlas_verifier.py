@@ -31,6 +31,14 @@ def verify_atlas(verifier: RecordVerifier, record: AtlasRecord, site: str | None
         raise SignatureError(f"the record is not the part of site {site} in atlas {header.name}")
 
 
+def is_removal_in_force(verifier: RecordVerifier, record: AtlasRecord) -> bool:
+    """Return whether the runs of the verified `record` are removed, also if their own commands have been lost."""
+    return any(
+        command.action == "remove" and not verifier.is_signer_revoked(signed, record.removed_at or math.inf)
+        for command, signed in zip(record.commands, record.signed_commands, strict=True)
+    )
+
+
 def list_run_commands(verifier: RecordVerifier, record: AtlasRecord) -> dict[RunCommand, Signed]:
     """Return the commands in force for the runs of the verified `record`.
 

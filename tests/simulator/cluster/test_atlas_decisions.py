@@ -21,7 +21,7 @@ from fedmatch.server.atlases.api import AtlasApi
 from fedmatch.site.daemon.atlas_runs import AtlasRunner
 from fedmatch.site.governance.atlases import summarize_atlases
 from fedmatch.site.storage.atlases import list_atlas_parts
-from fedmatch.site.storage.records import list_site_records
+from fedmatch.site.storage.records import list_site_records, read_site_record
 from tests.simulator.cluster import atlases, environment
 from tests.simulator.cluster.atlases import (
     _export_site,
@@ -383,3 +383,30 @@ def test_name_whose_last_copy_is_at_absent_sites_is_not_used_again():
     sites = (*SITES, "protein-2", "rna-3")
     with patch.object(atlases, "SITES", sites):
         simulate_consortium(execute_schedule, 0, 1, sites=sites)
+
+
+@pytest.mark.parametrize("method", ["remove_atlas", "cancel_atlas", "update_atlas"])
+def test_two_sites_apply_a_command_whose_part_for_their_run_is_lost(method):
+    async def execute_schedule(consortium):
+        with patch_atlas_environment():
+            await asyncio.sleep(STEP_SECONDS)
+            (scenario := Scenario(consortium)).kill_nodes("shard-1")
+            run_id = (await submit_atlas(scenario)).runs[0].run_id
+            if method == "remove_atlas":
+                await complete_atlas(scenario)
+            await asyncio.sleep(STEP_SECONDS)
+            scenario.kill_nodes(*SITES[:2])
+            options = {"drop": SITES[:2]} if method == "update_atlas" else {}
+            await scenario.call_client(method, "immune", **options)
+            scenario.kill_nodes("server-1")
+            consortium.replace_disk("server-1")
+            await scenario.restart_nodes("server-1")
+            await scenario.restart_nodes(*SITES[:2], "shard-1")
+            await asyncio.sleep(4 * STEP_SECONDS)
+            for site in SITES[:2]:
+                layout = get_layout(scenario, site)
+                assert layout.is_run_removed(run_id) or not read_site_record(layout, run_id).has_result
+
+    sites = (*SITES, "protein-2")
+    with patch.object(atlases, "SITES", sites):
+        simulate_consortium(execute_schedule, 0, 1, shard_count=1, sites=sites)

@@ -51,6 +51,9 @@ class PartTable:
         self._run_keys: dict[str, frozenset[str]] = {}
         """By run id, the versions that list the run and have started."""
         self._active_keys: set[str] = set()
+        self._stopped_keys: set[str] = set()
+        self._newest_keys: dict[str, str] = {}
+        """By run id, the newest version that lists the run. It may be about to start."""
         self._cancelled_run_ids: set[str] = set()
         self._confirmed_keys: set[str] = set()
         """The versions of which this process has merged a read quorum."""
@@ -75,6 +78,8 @@ class PartTable:
             for run in record.runs if get_decisions(record).is_started else ():
                 self._run_keys[run.run_id] = self._run_keys.get(run.run_id, frozenset()) | {key}
             (self._active_keys.add if get_decisions(record).is_active else self._active_keys.discard)(key)
+            self._stopped_keys.update([key] if get_decisions(record).actions else ())
+            self._newest_keys |= {run.run_id: max(key, self._newest_keys.get(run.run_id, key)) for run in record.runs}
             self._cancelled_run_ids.update(command.run_id for command in list_run_commands(self._verifier, record))
         self.digest = compute_digest(msgspec.msgpack.encode((self.digests, self.epoch), order="deterministic"))
 
@@ -122,8 +127,11 @@ class PartTable:
                     await self.confirm_version(key)
 
     def check_run(self, run_id: str) -> None:
-        """Raise `RejectionError` if an atlas has cancelled the run, whose own record may not show that yet."""
-        if run_id in self._cancelled_run_ids:
+        """Raise `RejectionError` if an atlas has cancelled the run, whose own record may not show that yet.
+
+        The end of its last version suffices, because the run's own command has fewer copies.
+        """
+        if run_id in self._cancelled_run_ids or self._newest_keys.get(run_id) in self._stopped_keys:
             raise RejectionError("unavailable", "its atlas has cancelled the run")
 
     def read_active_part(self, key: str) -> AtlasRecord:

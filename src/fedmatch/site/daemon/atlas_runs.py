@@ -23,13 +23,14 @@ from fedmatch.protocol.atlas_state import classify_alignment, classify_run, desc
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRecord, Signed
 from fedmatch.protocol.releases import decode_release_request
-from fedmatch.replication.atlas_verifier import list_run_commands
+from fedmatch.replication.atlas_verifier import is_removal_in_force, list_run_commands
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.links import ServerLink
 from fedmatch.site.storage.atlases import create_alignment_store
 from fedmatch.site.storage.deliveries import get_last_received_at, is_superseded
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.releases import ReleaseHeader, create_release_store
+from fedmatch.site.storage.tombstones import write_run_tombstone
 from fedmatch.transport.events import wait_for_event
 
 _LOGGER = logging.getLogger(__name__)
@@ -58,6 +59,7 @@ class AtlasRunner:
         cache_labels: Callable[[AtlasRecord], Coroutine[None, None, None]],
     ) -> None:
         self._host, self._list_holder_links, self._cache_labels = host, list_holder_links, cache_labels
+        self._layout = layout
         self._record_changes = WeakValueDictionary[str, asyncio.Event]()
         """The events by run id, for as long as a task waits."""
         self._releases, self._alignments = create_release_store(layout), create_alignment_store(layout)
@@ -99,7 +101,7 @@ class AtlasRunner:
             for run in atlas.runs:
                 if decisions.is_active:
                     tasks.create_task(self._complete_run(atlas, run, delays))
-                elif commands[run.run_id]:
+                elif commands[run.run_id] or "remove" in decisions.actions:
                     own = replace(atlas, signed_run_commands=tuple(commands[run.run_id]))
                     tasks.create_task(self._apply_commands(own, run.run_id))
         self._delays.pop(atlas.key, None)
@@ -264,6 +266,10 @@ class AtlasRunner:
     def _store_commands(self, atlas: AtlasRecord, run_id: str) -> bool:
         """Return whether none is left. As for a researcher's command, only a settled run can be removed."""
         host = self._host
+        if not atlas.signed_run_commands:  # Only the servers held them while both sites of the run were absent.
+            if is_removal_in_force(host.verifier, atlas):
+                write_run_tombstone(self._layout, run_id)
+            return True
         record = stored = host.ledger.read_record(run_id)
         if record is None:
             return True  # If the partner has started the run, it has the same commands.

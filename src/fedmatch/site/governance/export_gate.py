@@ -13,9 +13,9 @@ from fedmatch.pki.signatures import SignatureError, read_identity
 from fedmatch.protocol import api, messages
 from fedmatch.protocol.atlas import AtlasRecord, get_decisions, get_researcher_key
 from fedmatch.protocol.placement import get_site_key
-from fedmatch.protocol.records import RunCommand, RunRecord
+from fedmatch.protocol.records import RunRecord
 from fedmatch.replication.atlas_quorum import describe_part_gap
-from fedmatch.replication.atlas_verifier import list_run_commands, verify_atlas
+from fedmatch.replication.atlas_verifier import is_removal_in_force, verify_atlas
 from fedmatch.replication.quorum import intersects_majorities, is_read_quorum
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.governance.staleness import check_keys, check_not_restored, check_record
@@ -176,8 +176,7 @@ class ExportGate:
 
         def select_part(parts: list[AtlasRecord]) -> AtlasRecord | None:
             parts = [part for part in parts if any(run.run_id == record.run_id for run in part.runs)]
-            removals = (part for part in parts if "remove" in get_decisions(part).actions)
-            if any(RunCommand("remove", record.run_id) in list_run_commands(self._verifier, part) for part in removals):
+            if any(is_removal_in_force(self._verifier, part) for part in parts if part.actions):
                 raise InputError(f"run {record.run_id} has been removed with atlas {parts[-1].header.name}")
             return parts[-1] if parts else None
 
