@@ -28,6 +28,7 @@ from tests.simulator.cluster import atlases
 from tests.simulator.cluster.atlases import simulate_without_shards
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
+from tests.simulator.cluster.test_catch_up import edit_config
 from tests.simulator.method import create_spec
 from tests.site.governance.exports import check_result_is_current
 
@@ -283,6 +284,21 @@ def test_outdated_servers_do_not_vouch_for_a_snapshot(erasure, has_holder):
         expected = "has been removed|lacks a withdrawal" if has_holder else "pass --offline"
         with pytest.raises((UnavailableError, InputError), match=expected):
             await check_run(scenario, run_id)
+
+    simulate_scenario(execute_schedule)
+
+
+def test_export_of_a_run_with_a_former_partner_needs_its_retirement():
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_runs()
+        scenario.kill_nodes(SITES[1])
+        await scenario.restart_nodes(*SERVERS)
+        with pytest.raises(UnavailableError, match="if rna-1 has left, add it to the servers' retired_sites"):
+            await check_run(scenario, run_id)
+        for server in SERVERS:
+            edit_config(scenario, server, retired_sites=(SITES[1],))
+        await scenario.restart_nodes(*SERVERS)
+        await check_run(scenario, run_id)
 
     simulate_scenario(execute_schedule)
 

@@ -109,7 +109,11 @@ class ExportGate:
             if sites and is_read_quorum(levels, sites, holders):
                 return None
             names = sorted(name for name in (*holders, *sites) if levels.get(name) != messages.Level.TRANSITIVE)
-            return f"these nodes of run {run_id} are absent or have not caught up: {', '.join(names)}"
+            cause = f"these nodes of run {run_id} are absent or have not caught up: {', '.join(names)}"
+            absent_partners = set(sites) - levels.keys() - {self._site}
+            return cause + "".join(
+                f"; if {name} has left, add it to the servers' retired_sites" for name in absent_partners
+            )
 
         request = api.GetRecord(run_id, needs_levels=True)
         replies, gap = self._ask_holders(run_id, request, api.RecordCopy, messages.RECORD_PATH, describe_gap)
