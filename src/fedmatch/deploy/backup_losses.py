@@ -64,11 +64,12 @@ def _repair_files(layout: SiteLayout, role: Role) -> Iterator[str]:
         yield layout.policy_path.name
     if layout.disk_error:  # A repair would fill the directory that stands for that disk.
         raise UnavailableError(layout.disk_error)
-    try:
-        if not _is_deployment_template(layout):
+    if not _is_deployment_template(layout):
+        layout.check_former_directories()  # A repair would fill a directory that may be configured by mistake.
+        try:
             load_site_secret(layout)  # This creates it, so that a restored site cannot create a second one.
-    except InputError:
-        yield "its secret"
+        except InputError:
+            yield "its secret"
     list(import_missing_cells(layout))  # The repair names what stays missing.
     yield from (f"{damage.kind}/{damage.name}" for damage in repair_site_files(layout) if damage.is_lost)
     yield from (_RUN_LOSS + run_id for run_id in list_incomplete_runs(layout))

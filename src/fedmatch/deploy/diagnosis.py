@@ -68,8 +68,8 @@ class Finding(msgspec.Struct, frozen=True):
     """Runs work, but a single fault would lose data, or some releases fail."""
 
 
-class _BlockedDiskError(Exception):
-    """This error ends the diagnosis, because the later checks would block on the same disk."""
+class _UnusableStorageError(Exception):
+    """This error ends the diagnosis, because the later checks would block on the same disk or fill a wrong one."""
 
 
 def _run_check(subject: str, check: Callable[[], str]) -> Finding:
@@ -153,7 +153,7 @@ def _check_writable(directory: Path) -> None:
 
     threading.Thread(target=run_probe, daemon=True).start()  # An executor's thread would be joined at exit.
     if wait([probe], _DISK_TIMEOUT_SECONDS).not_done:
-        raise _BlockedDiskError(f"the disk of {directory} has not responded for {_DISK_TIMEOUT_SECONDS:.0f} s")
+        raise _UnusableStorageError(f"the disk of {directory} has not responded for {_DISK_TIMEOUT_SECONDS:.0f} s")
     try:
         probe.result()
     except OSError as error:
@@ -174,7 +174,10 @@ def _check_storage(directory: Path) -> str:
         create_directory(path)
         _check_writable(path)
     check_mirror_owner(layout, read_identity(directory).name)
-    layout.check_former_directories()
+    try:
+        layout.check_former_directories()
+    except UnavailableError as error:
+        raise _UnusableStorageError(str(error)) from error
     return "writable"
 
 
@@ -363,7 +366,7 @@ def diagnose_node(directory: Path, awaited_sites: Sequence[str], timeout_seconds
     """Yield the result of each check that the earlier ones make possible."""
     try:
         yield from _run_checks(directory, awaited_sites, timeout_seconds)
-    except _BlockedDiskError as error:
+    except _UnusableStorageError as error:
         yield Finding("storage", False, str(error))
 
 

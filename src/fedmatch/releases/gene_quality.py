@@ -102,7 +102,8 @@ def join_names(names: Sequence[str]) -> str:
 def describe_unchecked_genes(names: Sequence[str], noun: str) -> str:
     return (
         f"these imputed {noun} are marked as usable by release 0.5.0, whose donor floor could move them to another "
-        f"lineage or erase them in one; request them again: {join_names(names)}"
+        "lineage or erase them in one; once the sender has prepared its dataset again, request them for a new run: "
+        f"{join_names(names)}"
     )
 
 

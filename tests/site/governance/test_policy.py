@@ -121,6 +121,13 @@ def test_table_of_an_unknown_name_forbids_everything(site, cohort, datasets):
     assert load_table("blood").dataset
 
 
+def test_table_of_an_unknown_dataset_may_widen_access_but_not_change_the_retention(parse_policy):
+    defaults = "retention_days = 30\n[dataset.later]\n"
+    assert parse_policy(defaults + "researchers = ['*']").get_rules("later").researchers == ("*",)
+    with pytest.raises(PolicyError):
+        parse_policy(defaults + "retention_days = inf")
+
+
 def test_donor_column_is_required_unless_the_floor_is_lowered(parse_policy):
     with pytest.raises(InputError, match="--donor-column is required"):
         parse_policy("").get_rules("blood").check_donor_column(None)

@@ -59,6 +59,25 @@ def test_directory_that_was_moved_and_linked_is_not_a_former_one(site, external_
     site.withdraw_donor("blood", "P1")
 
 
+def test_backup_does_not_fill_a_mirror_that_is_configured_by_mistake(site, external_mirror, tmp_path):
+    configure_site(site, mirror_directory="other")
+    write_backup(site.layout.directory, tmp_path / "site.zip")
+    configure_site(site, mirror_directory=str(external_mirror))
+    claim_mirror(site.layout, "north")
+
+
+def test_default_mirror_that_an_earlier_release_has_left_is_named(site, cohort, tmp_path):
+    site.prepare_cells("blood", cohort)
+    configure_site(
+        site, mirror_directory=str(shutil.copytree(former := site.layout.mirror_directory, tmp_path / "new"))
+    )
+    (site.layout.directory / "mount-points").unlink(missing_ok=True)
+    with pytest.raises(UnavailableError, match=f"{former}, which still holds"):
+        site.withdraw_donor("blood", "P1")
+    shutil.rmtree(former)
+    site.withdraw_donor("blood", "P1")
+
+
 def test_copy_of_a_site_does_not_answer_for_the_directories_of_its_original(site, cohort, tmp_path):
     site.prepare_cells("blood", cohort)
     claim_mirror(load_layout(shutil.copytree(site.layout.directory, tmp_path / "copy")), "north")

@@ -307,13 +307,18 @@ def _decode_policy(data: bytes) -> Policy:
 
 
 def _is_restricted(policy: Policy, dataset_name: str) -> bool:
-    """Return whether the table of `dataset_name` forbids anything that the defaults allow."""
+    """Return whether the table of `dataset_name` forbids anything that the defaults allow, or keeps runs longer."""
     defaults, rules = policy.get_rules(""), policy.get_rules(dataset_name)
 
     def is_stricter(key: str) -> bool:
         default, value = getattr(defaults, key), getattr(rules, key)
         if isinstance(default, tuple):
-            return not set(default) <= set(value)
+            missing_names = set(default) - set(value)
+            if key == "linkable_features":  # Its wildcard covers only the released genes.
+                return bool(missing_names)
+            return not all(is_allowed(value, name) for name in missing_names)
+        if key == "retention_days":
+            return bool(value != default)
         return bool(value > default if key.startswith("min_") else value < default)
 
     return any(map(is_stricter, policy.dataset[dataset_name]))

@@ -19,6 +19,8 @@ from fedmatch.storage.mount_points import find_mount_point, pin_mount_point
 
 _MOUNT_POINTS_FILE = "mount-points"
 """A file in the node directory. It describes this machine, so a backup omits it."""
+_DEFAULT_DIRECTORY_NAMES = ("data", "mirror")
+"""Releases up to 0.5.0 recorded no former directory, so only these can be found."""
 
 
 class _Volumes(msgspec.Struct, frozen=True):
@@ -82,8 +84,9 @@ def record_mount_points(layout: kinds.Directories, former_directories: Mapping[P
     """
     recorded = _read_mount_points(layout.directory)
     current = layout.data_directory.resolve(), layout.mirror_directory.resolve()
-    mount_points = {**former_directories, **{path: _find_own_mount_point(layout.directory, path) for path in current}}
-    mount_points |= recorded
+    defaults = ((layout.directory / name).resolve() for name in _DEFAULT_DIRECTORY_NAMES)
+    mount_points = {path: _find_own_mount_point(layout.directory, path) for path in (*defaults, *current)}
+    mount_points = {**former_directories, **mount_points, **recorded}
     descriptions = []
     for path in sorted(mount_points.keys() - current):
         if description := _describe_former_directory(layout, path, mount_points[path]):
