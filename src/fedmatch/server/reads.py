@@ -135,11 +135,11 @@ class RunReader:
             raise UnavailableError(f"the state of run {record.run_id} is not confirmed: {cause}")
 
     async def list_copy_sites(self, records: Sequence[RunRecord]) -> dict[str, frozenset[str]]:
-        """The record of two retired sites cannot change or be copied, so they count as holding it."""
+        """Two retired sites count as holding their record. Its removal, which they lack, needs most servers too."""
         copy_sites = await self._runs.list_copy_sites(records)
         for record in records:
             if self._catch_up.retired_sites.issuperset(record.request.sites):
-                copy_sites[record.run_id].update(record.request.sites)
+                copy_sites[record.run_id].update(record.request.sites[: 1 if record.tombstone else 2])
         return {run_id: frozenset(sites) for run_id, sites in copy_sites.items()}
 
     async def get_status(self, exchange: Exchange) -> api.StatusReply:

@@ -160,7 +160,8 @@ class RunWriter:
         self._verifier.verify_record(record)
         sites, epoch = record.request.sites, self._catch_up.epoch
         await self._wait_for_sites(sites)
-        if not any(map(self._sites.get_status, sites)):
+        is_retired = record.tombstone == statement and self._catch_up.retired_sites.issuperset(sites)
+        if not (is_retired or any(map(self._sites.get_status, sites))):
             raise UnavailableError(f"neither site {sites[0]} nor site {sites[1]} is connected to this server")
         self._verifier.check_not_revoked(statement)  # The sites' revocations precede their statuses.
         if record.cancellation == statement:
@@ -168,6 +169,9 @@ class RunWriter:
         record = await self._runs.store_record(await self._add_logical_time(record) if is_new else record)
         exchange = await self._exchanger.exchange_record(record, self._exchanger.has_write_quorum, deadline)
         self._catch_up.check_epoch(epoch)
+        if is_retired and exchange.acknowledging_nodes.isdisjoint(sites):
+            # With one site, the write quorum is all the run's servers. Every read of such a run has most of them.
+            return exchange._replace(acknowledging_nodes=exchange.acknowledging_nodes | {sites[0]})
         if exchange.acknowledging_nodes.isdisjoint(sites):
             raise UnavailableError("; ".join(map(exchange.describe_failure, sites)))
         return exchange

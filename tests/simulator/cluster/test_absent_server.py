@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from fedmatch.errors import UnavailableError
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 from tests.simulator.cluster.test_restrictions import SITE, confirm_withdrawal
@@ -49,5 +50,16 @@ def test_site_that_restarts_together_with_a_server_waits_for_the_absent_one(has_
         assert (status.state, status.rounds) == ("paused", 0)
         assert "server-3" in status.reason
         assert "fedmatch site confirm-withdrawals" in status.reason
+
+    simulate_scenario(execute_schedule)
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the absent server may hold the last copy of a write")
+def test_earlier_run_is_readable_after_both_its_sites_have_restarted():
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_runs()
+        scenario.kill_nodes("server-3")
+        await scenario.restart_nodes(*SITES)
+        await scenario.call_client("get_status", run_id)
 
     simulate_scenario(execute_schedule)

@@ -169,7 +169,6 @@ def test_list_with_retired_sites_needs_no_absent_server(retired_sites):
     simulate_scenario(execute_schedule)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="every write needs a site")
 def test_run_of_two_retired_sites_can_be_removed():
     async def execute_schedule(scenario):
         run_id = await scenario.submit_runs()
@@ -177,7 +176,16 @@ def test_run_of_two_retired_sites_can_be_removed():
         for server in SERVERS:
             edit_config(scenario, server, retired_sites=SITES[:2])
         await scenario.restart_nodes(*SERVERS)
+        scenario.checker.runs[run_id].is_removal_requested = True
+        with scenario.separate_nodes(["client"], SERVERS[:1]), pytest.raises(UnavailableError):
+            await scenario.call_client("remove_run", run_id)
         await scenario.call_client("remove_run", run_id)
+        scenario.kill_nodes(*SERVERS[1:])
+        for server in SERVERS[1:]:
+            scenario.consortium.replace_disk(server)
+        await scenario.restart_nodes(*SERVERS[1:])
+        assert scenario.consortium.read_record(SERVERS[0], run_id).tombstone
+        assert await scenario.call_client("list_runs") == []
 
     simulate_scenario(execute_schedule)
 
