@@ -264,11 +264,14 @@ class QuorumClient(ServerPool):
         """
         holders = self._list_holders(run_id, replies)
         for site in sorted(_list_unconfirmed_sites(replies)):
-            infos, _ = self.broadcast_request(holders, api.GetSites((site,)), list[api.SiteInfo])
+            infos, errors = self.broadcast_request(holders, api.GetSites((site,)), list[api.SiteInfo])
             version = max(reply.unconfirmed_catalogs[site] for reply in replies.values())
             if infos and select_newest_site(info for (info,) in infos.values()).is_catalog_outdated:
                 raise UnavailableError(api.describe_outdated_catalog(site))
-            if servers := holders - {name for name, (info,) in infos.items() if info.catalog_version <= version}:
+            servers = {name for name, (info,) in infos.items() if info.catalog_version > version}
+            if not all(isinstance(error, NotFoundError) for error in errors):  # That server has no catalog of the site.
+                servers |= holders - infos.keys()
+            if servers:
                 raise UnavailableError(f"run {run_id} may be hidden: {describe_unconfirmed_policies([site], servers)}")
 
     def confirm_status(

@@ -265,3 +265,18 @@ def test_outdated_catalog_shows_no_dataset_also_after_its_site_and_the_server_ha
         await check_datasets()
 
     simulate_scenario(execute_schedule, 1)
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_server_that_has_lost_the_catalog_of_an_absent_site_blocks_no_report(is_retired):
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_runs()
+        scenario.kill_nodes("rna-1", "server-1")
+        for server in SERVERS if is_retired else ():
+            edit_config(scenario, server, retired_sites=("rna-1",))
+        scenario.consortium.replace_disk("server-1")
+        await scenario.restart_nodes(*SERVERS[: 3 if is_retired else 1])
+        assert (await scenario.call_client("get_record", run_id)).has_result
+        assert (await call_as_colleague(scenario, "get_status", run_id)).state == "succeeded"
+
+    simulate_scenario(execute_schedule)
