@@ -38,3 +38,5 @@ Rule 2 alone keeps 0.804/0.791 of the right cells. With the 70th percentile inst
 
 Over three seeds, mean accuracy on the real pairs goes from 0.783 to 0.784 for protein cells and from 0.782 to 0.786 for RNA cells. The RNA cells of `cytof_blood` gain 0.057, and those of `mibi_breast`
 lose 0.029, of which 0.010 comes from [the unit of its genes](bugs/genes-per-million-lose-nk.md). The score's mean AUROC is unchanged. In `overlap`, 6 more of 591 runs succeed and none is over a quarter wrong.
+
+Without the granulocytes in its denominator, a trace of doublets passed the verdict in one of the 672 runs of `traces`, which was 53% wrong. They now stay in it, and no run is over a quarter wrong.

@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from fedmatch.lineages.names import CALL_NAMES
-from fedmatch.lineages.overlap import read_overlap
+from fedmatch.lineages.overlap import Overlap, SiteLineages, read_overlap
 from fedmatch.method.parameters import METHOD
+from fedmatch.method.shard.overlap import find_doubtful_overlap
 from fedmatch.protocol.spec import SIDES
 from tests.method.harness import compute_result
 from tests.method.tissues import BLOOD, TUMOUR, compute_partner_shares, match_tissues
@@ -62,6 +63,14 @@ def test_myeloid_is_not_common_if_all_its_cells_are_granulocytes(tissues, blood)
     assert run.reports[-1].failure is None
     assert read_overlap(run.reports[-1].metrics).common_lineages == ("T", "NK", "B")
     assert measure_matched_share(run, "rna", rna.labels == "Mono") < 0.1
+
+
+def test_leaving_out_granulocytes_does_not_enlarge_a_trace():
+    """The protein site's distinct epithelium is 1/12.5 of the partner's share, and 1/11.25 without its granulocytes."""
+    names, shares = ("myeloid", "epithelial"), {"myeloid": 0.96, "epithelial": 0.04}
+    protein = SiteLineages(names, True, True, shares, {"myeloid": 0.1}, distinct=shares, granulocytes=0.1)
+    rna = SiteLineages(names, True, True, shares := dict.fromkeys(names, 0.5), {}, distinct=shares)
+    assert "so few distinct epithelial" in find_doubtful_overlap(Overlap({"protein": protein, "rna": rna})).cause
 
 
 def test_filter_without_the_granulocytes_keeps_the_partners_monocytes(blood):

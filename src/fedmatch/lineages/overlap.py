@@ -39,8 +39,9 @@ class SiteLineages(NamedTuple):
     """Whether the tables do not apply to the dataset: it is declared so, or it has no feature of any lineage."""
     distinct: dict[str, float] | None = None
     """The part of `shares` that is not `unshared`, and whose call doublets or spillover would rarely imitate."""
+    granulocytes: float = 0.0
     selected_granulocytes: float = 0.0
-    """The part of `unshared_selection` that is granulocytes, which the partner does not declare."""
+    """The parts of `unshared` and `unshared_selection` that are granulocytes, which the partner does not declare."""
 
 
 class Overlap(NamedTuple):
@@ -116,12 +117,14 @@ def read_overlap(metrics: Mapping[str, Sequence[float]]) -> Overlap | None:
         )
         if f"{side}_lineage_local" not in metrics:
             return site
+        granulocytes, selected_granulocytes = metrics.get(f"{side}_lineage_granulocytes", (0.0, 0.0))
         return site._replace(
             local=decode_lineages(int(metrics[f"{side}_lineage_local"][0])),
             unshared_selection=read_shares(f"{side}_lineage_unshared_selection"),
             is_exempt=bool(metrics[f"{side}_lineage_exemption"][0]),
             distinct=read_shares(f"{side}_lineage_distinct") if f"{side}_lineage_distinct" in metrics else None,
-            selected_granulocytes=float(metrics.get(f"{side}_lineage_granulocytes", (0, 0))[1]),
+            granulocytes=granulocytes,
+            selected_granulocytes=selected_granulocytes,
         )
 
     return Overlap({side: read_site(side) for side in SIDES}) if "protein_lineages" in metrics else None

@@ -85,12 +85,14 @@ def _is_declared_image(overlap: Overlap, side: Side) -> bool:
     return overlap.is_declared and side == "protein" and has_solid_tissue
 
 
-def _compute_run_shares(overlap: Overlap, side: Side) -> tuple[dict[str, float], dict[str, float]]:
-    """Return the share of each call, and its distinct part, among the meta-cells of `side` that take part."""
+def _compute_run_shares(
+    overlap: Overlap, side: Side, further_share: float = 0
+) -> tuple[dict[str, float], dict[str, float]]:
+    """Return the share of each call, and its distinct part, among what takes part of `side` plus `further_share`."""
     site = overlap.sites[side]
     excluded = site.unshared if overlap.is_declared else {}
     shares = {name: share - excluded.get(name, 0) for name, share in site.shares.items()}
-    total = sum(shares.values()) or 1
+    total = sum(shares.values()) + further_share or 1
     distinct = site.distinct or {}
     return {name: value / total for name, value in shares.items()}, {
         name: value / total for name, value in distinct.items()
@@ -103,7 +105,9 @@ def _find_trace_counterparts(overlap: Overlap, side: Side) -> Doubt | None:
     Only distinct meta-cells count as a lineage, unless the shares of its calls agree between the two sites.
     """
     partner = PARTNER_SIDES[side]
-    (shares, distinct), (partner_shares, _) = (_compute_run_shares(overlap, item) for item in (side, partner))
+    # Granulocytes form doublets too, so leaving them out must not make a trace look larger.
+    shares, distinct = _compute_run_shares(overlap, side, overlap.sites[side].granulocytes)
+    partner_shares, _ = _compute_run_shares(overlap, partner)
     names = [
         name
         for name in overlap.common_lineages
