@@ -60,10 +60,12 @@ simulated atlas, although only 5% of the values were off. So the map omits singl
 
 With under 40 markers and many donors, this statistic is mostly selection. The highest figures are of populations with a single flag, which says that one marker is off there.
 
+That statistic missed a leak, which [an independent test found](bugs/flags-name-genes-of-one-donor.md). The map now omits more.
+
 ## Fold changes
 
 A mean under a tenth of the peak can be a withheld one, and a pseudocount of 0.01 made that a ratio of 6 to 7 log2. The pseudocount now includes that tenth. Flagging every such zero
-instead would leave almost no gene.
+instead would leave almost no gene. A missing population can be the brightest, so up to a tenth of a group may be missing, and the pseudocount grows by that share of a full expression.
 
 ## Result
 
@@ -71,8 +73,8 @@ Three secrets. The second figures are the values of a population that are unflag
 
 | Held out | Usable features, 0.5.0 | Now | Such values, 0.5.0 | Now, in unflagged features | Now, in the map |
 |---|---|---|---|---|---|
-| 1,007 genes of `mibi_dcis` | 518 to 530 | 74 to 78 | 1,760 to 1,877 | 2 to 7 | 43 to 69 of 43,000 |
-| 39 markers of `mibi_breast` | 35 to 36 | 13 | 98 to 130 | 0 to 1 | 3 to 7 of 2,200 |
+| 1,007 genes of `mibi_dcis` | 518 to 530 | 77 to 80 | 1,760 to 1,877 | 0 to 25 | 25 to 68 of 22,000 |
+| 39 markers of `mibi_breast` | 35 to 36 | 13 | 98 to 130 | 0 to 1 | 3 to 5 of 1,500 |
 
 The rest are within a tenth of a high peak or three cells' signal, or rest on a population's two brightest cells. Without a donor floor, 606 of those genes stay usable instead of 686.
 

@@ -10,4 +10,4 @@
 
 **Tests.** `tests/releases/test_released_means.py`, and `test_pool_joins_only_metacells_of_one_lineage`.
 
-**Cost.** Of 2,015 genes, about 135 stay usable instead of 985. Releases have content version 5.
+**Cost.** Of 2,015 genes, about 140 stay usable instead of 985. Releases have content version 5.

@@ -64,14 +64,19 @@ def measure_features(name, side, seed, donor_floor):
         metacells = dataset.find_contributing_metacells()
     measured = pd.DataFrame(values[metacells >= 0]).groupby(shared.indices[metacells[metacells >= 0]]).mean().values.T
     released, sums = map(np.array, zip(*map(shared.sum_values, pooled.values), strict=True))
-    upper, has_value = np.maximum(measured, released), ~pooled.is_distorted & (np.ptp(released, axis=1) > 0)[:, None]
-    is_distorted, is_unflagged = (upper > 2 * np.minimum(measured, released)) & has_value, has_value.all(axis=1)
+    upper, has_value = np.maximum(measured, released), ~pooled.is_omitted & (np.ptp(released, axis=1) > 0)[:, None]
+    is_distorted, is_unflagged = (
+        (upper > 2 * np.minimum(measured, released)) & has_value,
+        ~pooled.is_suppressed & (np.ptp(released, axis=1) > 0),
+    )
     if donor_floor > 1:
-        print(name, side, seed, score_flags(pooled.is_distorted, values, metacells, shared, dataset))
+        print(name, side, seed, score_flags(pooled.is_omitted, values, metacells, shared, dataset))
     columns = {
         "features": True,
         "unflagged": is_unflagged,
         "usable": is_unflagged & (compute_predictabilities(sums, pooled.deviations, shared) >= 2),
+        "their distorted over 0.5": ((upper > 2 * np.minimum(measured, released)) & (upper > 0.5)).sum(axis=1)
+        * is_unflagged,
         "in the map": has_value.any(axis=1),
         "values": has_value.sum(axis=1),
         "distorted over 0.5": (is_distorted & (upper > 0.5)).sum(axis=1),

@@ -57,6 +57,12 @@ def test_label_has_no_fold_change_if_over_a_tenth_of_it_is_flagged():
     assert means.to_dict() == pytest.approx({("T", "gene"): 2, ("T", "marker"): 1, ("B", "gene"): 0.75})
 
 
+def test_missing_reference_may_be_the_brightest_population():
+    """With 1 in the NK cells, the fold change is 1."""
+    rows = [("north", "B", 0.2, 0.26, 1), ("north", "T", 0.74, 0, 1), ("north", "NK", 0.06, np.nan, 1)]
+    assert fedmatch.compute_fold_changes(create_map(rows)).loc[("B", "gene"), "log2_fold_change"] < 1.5
+
+
 @pytest.mark.parametrize("has_column", [False, True])
 def test_centred_dataset_enters_no_column(data, has_column):
     """With `is_centered`, the rows with negative values need not be part of the map."""

@@ -121,7 +121,7 @@ def test_all_genes_have_the_means_of_named_genes_and_only_those_that_the_policy_
         data = client.load_atlas_map("immune", genes="*", markers="*")
     named = client.load_atlas_map("immune", genes=GENE.lower(), markers=MARKER)
     np.testing.assert_array_equal(data[:, [f"{MARKER}_protein", GENE]].X, named.X)
-    counts = data.to_df().notna().groupby(data.obs["site"], observed=True).all().sum(axis=1)
+    counts = data.to_df().notna().groupby(data.obs["site"], observed=True).any().sum(axis=1)
     assert counts["rna-1"] > 1000 and counts["rna-2"] == 1 and counts["protein-1"] >= len(get_links())
     assert list_entries(cluster, "rna-2", "profiles")[-1].names[-1] == GENE
     with change_policy(cluster, "rna-1", atlas_profiles=False), pytest.raises(PolicyError, match="atlas_profiles"):
@@ -138,7 +138,9 @@ def test_fold_changes_of_linked_genes_and_markers_agree(cluster, client, tmp_pat
     pd.testing.assert_frame_equal(table, client.load_atlas_fold_changes("immune", genes=genes, markers=markers), False)
     changes = table["log2_fold_change"].unstack()
     assert all(f"{label}: {row.idxmax()} {row.max():+.1f}" in output for label, row in changes.iterrows())
-    assert np.median([changes[gene].corr(changes[f"{marker}_protein"]) for marker, gene in get_links()[:10]]) > 0.7
+    changes = changes.reindex(columns=[*genes, *(f"{marker}_protein" for marker in markers)])
+    correlations = [changes[gene].corr(changes[f"{marker}_protein"]) for marker, gene in get_links()[:10]]
+    assert np.median(np.nan_to_num(correlations)) > 0.7  # A feature with too many withheld means counts as 0.
 
 
 def test_another_version_gives_no_second_value_of_a_population(client):

@@ -150,7 +150,7 @@ def add_flagged_genes(rows, layout, dataset):
     sender = DatasetSender(layout, registration, dataset, is_dry_run=True)
     profiles, columns = compute_profiles(sender, dataset, genes), rows.var_names.get_indexer(genes)
     means = np.where(np.ptp(profiles.means, axis=0) > 0, profiles.means, np.nan)
-    np.testing.assert_array_equal(rows.X[:, columns], np.where(profiles.is_distorted, np.nan, means))
+    np.testing.assert_array_equal(rows.X[:, columns], np.where(profiles.is_omitted, np.nan, means))
     rows.X[:, columns] = means
 
 

@@ -66,9 +66,9 @@ class Version:
         self.cells, self.dataset = cells, open_dataset(layout, registration.info.digest)
         self.create_sender = partial(DatasetSender, layout, registration)
         self.sender = self.create_sender(self.dataset)
-        self.flags = self.sender.pool_genes(GENES).is_distorted.T.astype(int)
+        self.flags = self.sender.pool_genes(GENES).is_omitted.T.astype(int)
         # A map omits the flagged values, but the partner receives them, so the estimates use all of them.
-        with mock.patch.object(DistortionCheck, "flag_populations", return_value=np.zeros(len(self.flags), bool)):
+        with mock.patch.object(DistortionCheck, "flag_feature", return_value=(False, np.zeros(len(self.flags), bool))):
             self.tables = {table: self.release_table(table) for table in TABLES}
         self.labels = self.tables["profiles"].index
 

@@ -109,7 +109,7 @@ def test_every_gene_gets_its_own_valid_column(tmp_path):
 
 def test_value_beyond_the_range_of_float16_is_refused(site, monkeypatch):
     means = np.full((1, site.dataset.shared_metacell_count), 70_000, np.float32)
-    monkeypatch.setattr(site.sender, "pool_genes", lambda genes: PooledFeatures(means, None, None))
+    monkeypatch.setattr(site.sender, "pool_genes", lambda genes: PooledFeatures(means, None, None, None))
     with pytest.raises(ReleaseError, match="exceed 65,504"):
         site.release_genes("gene0")
 

@@ -12,7 +12,10 @@ from fedmatch.atlas.map import _describe_missing_means
 from fedmatch.atlas.populations import MapQuery, compute_table
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.blocks import expand_block
+from fedmatch.datasets.preparation.distortion import DistortionCheck
 from fedmatch.datasets.preparation.normalization import get_normalization, read_normalized_blocks
+from fedmatch.datasets.preparation.pooling import create_membership
+from fedmatch.datasets.preparation.transposition import Column
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.errors import PolicyError
@@ -87,12 +90,14 @@ def test_no_unflagged_population_mean_is_twice_or_half_the_measured_one(rna_site
     measured = np.array([np.minimum(group, np.sort(group, axis=0)[-3]).mean(axis=0) for group in groups])
     pooled = rna_site.sender.pool_genes(dataset.feature_names)
     released = pd.DataFrame(pooled.values.T).groupby(populations).mean().to_numpy()
-    is_unflagged = ~pooled.is_distorted.T & (np.ptp(released, axis=0) > 0)
+    is_unflagged = ~pooled.is_omitted.T & (np.ptp(released, axis=0) > 0)
     lower, upper = np.minimum(measured, released), np.maximum(measured, released)
     is_distorted = (upper > 2.001 * lower) & (upper - lower > np.maximum(0.1 * released.max(axis=0), 0.5))
     assert is_distorted.any(axis=0).sum() > 500
-    assert is_unflagged.all(axis=0).sum() > 100
+    assert is_unflagged.mean() > 0.2
     assert not is_distorted[is_unflagged].any()
+    is_usable = ~pooled.is_suppressed & (np.ptp(released, axis=0) > 0)
+    assert is_usable.sum() > 100 and not is_distorted[:, is_usable].any()
 
 
 @pytest.mark.parametrize("side", ["protein", "rna"])
@@ -100,19 +105,34 @@ def test_every_table_of_the_map_omits_the_values_that_the_profiles_flag(tmp_path
     site = rna_site if side == "rna" else create_tumour_site(tmp_path, shared_data, side)
     names = list(site.dataset.feature_names[:100])
     profiles = compute_profiles(site.sender, site.dataset, names)
-    is_omitted = profiles.is_distorted | (np.ptp(profiles.means, axis=0) == 0)
-    assert profiles.is_distorted.any() and is_omitted.mean() < 0.5
+    is_omitted = profiles.is_omitted | (np.ptp(profiles.means, axis=0) == 0)
+    assert profiles.is_omitted.any() and is_omitted.mean() < 0.8
     for table in ("populations", "profiles"):
         np.testing.assert_array_equal(read_map_means(site, table, names).isna(), is_omitted)
     populations = np.sort(site.dataset.metacell_populations[: site.dataset.shared_metacell_count])
     np.testing.assert_array_equal(read_map_means(site, "metacells", names).isna(), is_omitted[populations])
 
 
+@pytest.mark.parametrize(
+    ("donor_count", "released_mean", "is_suppressed", "is_omitted"),
+    [(0, 0, False, [0, 1]), (1, 0, True, [0, 1]), (1, 0.05, True, [1, 1]), (5, 0.05, True, [0, 1])],
+    ids=["nobody", "one donor, withheld", "one donor, released", "all donors"],
+)
+def test_omitted_populations_do_not_locate_one_donor(donor_count, released_mean, is_suppressed, is_omitted):
+    """All five donors have the gene in population 0, and `donor_count` of them in population 1."""
+    rows = np.arange(400)
+    metacells, donors = np.int32(rows // 200), rows % 5
+    membership = create_membership(metacells, rows, donors, 3, np.array([[1], [0]]), noise=SimpleNamespace())
+    column = Column.compress_values(np.float32((metacells == 0) | (donors < donor_count)))
+    flags = DistortionCheck(membership, np.arange(2)).flag_feature(column, np.float32([1, released_mean]), 0.0)
+    assert (flags.is_suppressed, flags.is_omitted.tolist()) == (is_suppressed, is_omitted)
+
+
 def test_map_names_the_features_with_missing_means():
     means = np.array([[1, np.nan, np.nan], [2, 3, np.nan]])
     assert _describe_missing_means("north/cells", ["CD3", "FOXP3", "CD20"], means) == [
         "north/cells lacks CD20, or its floors withhold that",
-        "the floors of north/cells distort FOXP3 in some populations, whose means are NaN",
+        "the floors of north/cells withhold or distort FOXP3 in some populations, whose means are NaN",
     ]
 
 

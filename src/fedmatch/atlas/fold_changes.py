@@ -9,17 +9,20 @@ import pandas as pd
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import RESOLVED_PEAK_SHARE
 from fedmatch.errors import InputError
+from fedmatch.lineages.evidence import TYPICAL_GENE_LEVEL
 from fedmatch.protocol.text import escape_text
 
+_MAX_MISSING_SHARE = 0.1
 _MIN_PSEUDOCOUNT = 0.01
 """On the normalised scale. A feature's resolution is added to it, because a lower mean may be withheld, not absent."""
 
 
-def _average_rows(values: Array, weights: Array) -> Array:
-    """Return the mean for each row of `weights`; NaN if the missing `values` could move it beyond the resolution."""
+def _average_rows(values: Array, weights: Array) -> tuple[Array, Array]:
+    """Return the mean for each row of `weights`, and the share of NaN `values`. If that is large, the mean is NaN."""
     shares = weights / weights.sum(axis=1, keepdims=True)
-    known_shares = shares @ ~np.isnan(values)
-    return shares @ np.nan_to_num(values) / np.where(known_shares >= 1 - RESOLVED_PEAK_SHARE, known_shares, np.nan)
+    missing_shares = shares @ np.isnan(values)
+    known_shares = np.where(missing_shares <= _MAX_MISSING_SHARE, 1 - missing_shares, np.nan)
+    return shares @ np.nan_to_num(values) / known_shares, missing_shares
 
 
 def _compare_labels(rows: anndata.AnnData, reference: str | None) -> pd.DataFrame:
@@ -31,8 +34,12 @@ def _compare_labels(rows: anndata.AnnData, reference: str | None) -> pd.DataFram
     else:
         reference_weights = np.outer(labels != reference, weights[labels == reference].sum(axis=0))
     is_compared, values = reference_weights.any(axis=1), np.asarray(rows.X)
-    means, reference_means = (_average_rows(values, item[is_compared]) for item in (weights, reference_weights))
-    pseudocounts = _MIN_PSEUDOCOUNT + RESOLVED_PEAK_SHARE * np.nan_to_num(values).max(axis=0)
+    means, missing_shares = _average_rows(values, weights[is_compared])
+    reference_means, missing_reference_shares = _average_rows(values, reference_weights[is_compared])
+    peaks = np.nan_to_num(values).max(axis=0)
+    # A missing population can be the brightest one, so the pseudocount also covers its full expression.
+    hidden_means = np.maximum(missing_shares, missing_reference_shares) * np.maximum(peaks, TYPICAL_GENE_LEVEL)
+    pseudocounts = _MIN_PSEUDOCOUNT + RESOLVED_PEAK_SHARE * peaks + hidden_means
     changes = np.log2((means + pseudocounts) / (reference_means + pseudocounts))
     columns = {"mean": means.ravel(), "reference_mean": reference_means.ravel(), "log2_fold_change": changes.ravel()}
     index = pd.MultiIndex.from_product([labels[is_compared], rows.var_names], names=["label", "feature"])

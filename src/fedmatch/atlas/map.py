@@ -81,7 +81,7 @@ def _describe_missing_means(name: str, features: Sequence[str], means: Array) ->
         messages.append(f"{name} lacks {', '.join(absent)}, or its floors withhold that")
     if distorted := [feature for feature, count in zip(features, counts, strict=True) if 0 < count < len(means)]:
         messages.append(
-            f"the floors of {name} distort {join_names(distorted)} in some populations, whose means are NaN"
+            f"the floors of {name} withhold or distort {join_names(distorted)} in some populations, whose means are NaN"
         )
     return messages
 

@@ -56,7 +56,7 @@ def _find_features(dataset: PreparedDataset, names: Sequence[str]) -> list[str |
 def _read_means(dataset: PreparedDataset, sender: Sender, names: Sequence[str], has_metacells: bool) -> Array:
     """Return float32[population or meta-cell, feature].
 
-    A feature is NaN if it is absent or withheld, and in each population in which the floors distort it.
+    A feature is NaN if it is absent or withheld, and in each population in which the floors withhold or distort it.
     """
     if names:
         check_floors(dataset)
@@ -66,11 +66,11 @@ def _read_means(dataset: PreparedDataset, sender: Sender, names: Sequence[str], 
         return means
     if has_metacells:
         pooled = sender.pool_genes(found)
-        values, is_distorted = pooled.values.T * compute_level_factors(dataset, found), pooled.is_distorted.T
-        is_distorted = is_distorted[shared.indices]
+        values, is_omitted = pooled.values.T * compute_level_factors(dataset, found), pooled.is_omitted.T
+        is_omitted = is_omitted[shared.indices]
     else:
-        values, is_distorted, _ = compute_profiles(sender, dataset, found)
-    values[is_distorted | (values == values[:1]).all(axis=0)] = np.nan
+        values, is_omitted, *_ = compute_profiles(sender, dataset, found)
+    values[is_omitted | (values == values[:1]).all(axis=0)] = np.nan
     means[:, list(map(bool, features))] = values
     return means
 

@@ -33,13 +33,9 @@ class PooledFeatures(NamedTuple):
     """float32[feature, shared meta-cell]: the pool means."""
     deviations: Array
     """float32: the standard deviation of the shared cells' capped values, with the background for suppressed ones."""
-    is_distorted: Array
-    """bool[feature, shared population]: the flags of `DistortionCheck`. A withheld feature has none."""
-
-    @property
-    def is_suppressed(self) -> Array:
-        """Whether each feature is distorted anywhere. A cell's imputed value mixes several populations."""
-        return np.logical_or.reduce(self.is_distorted, axis=1)
+    is_suppressed: Array
+    is_omitted: Array
+    """bool[feature] and bool[feature, shared population]: the fields of `distortion.Flags`."""
 
 
 class LineageFloor(msgspec.Struct, frozen=True):

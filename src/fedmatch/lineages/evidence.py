@@ -36,7 +36,7 @@ _MAX_AMBIENT_RATIO, _MAX_AMBIENT_GENE_SHARE = 4.0, 0.5
 """Ambient barcodes detect under 0.4 times as many genes as the other lineages, and most epithelia over 0.7."""
 _MIN_GRANULE_LEVEL = 0.5
 """Most granulocyte-monocyte progenitors have 0.6 or more, and mature monocytes under 0.1."""
-_TYPICAL_GENE_LEVEL = 2.0
+TYPICAL_GENE_LEVEL = 2.0
 """The log-normalised value of a gene in a cell that expresses it."""
 
 
@@ -65,12 +65,12 @@ def estimate_unscaled_means(means: Array, backgrounds: Array) -> Array:
     A gene with one level in the share `p` of the cells has the background `-sqrt(p / (1 - p))`, which determines its
     standard deviation in units of that level.
     """
-    return _TYPICAL_GENE_LEVEL * (means - backgrounds) * np.maximum(-backgrounds, 0) / (1 + backgrounds * backgrounds)
+    return TYPICAL_GENE_LEVEL * (means - backgrounds) * np.maximum(-backgrounds, 0) / (1 + backgrounds * backgrounds)
 
 
 def compute_level_factor(values: Array) -> float:
     """Return the factor that lowers log-normalised genes with the nonzero `values` to the unit of the tables."""
-    return _TYPICAL_GENE_LEVEL / max(float(np.median(values)), _TYPICAL_GENE_LEVEL) if len(values) else 1.0
+    return TYPICAL_GENE_LEVEL / max(float(np.median(values)), TYPICAL_GENE_LEVEL) if len(values) else 1.0
 
 
 def _compute_gene_levels(means: Array) -> Array:

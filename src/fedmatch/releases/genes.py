@@ -120,8 +120,9 @@ def convert_values(values: Array) -> Array:
 def _pool_genes(sender: Sender, dataset: PreparedDataset, genes: Sequence[str]) -> PooledFeatures:
     """A gene that the dataset lacks is pooled like one that no cell expresses."""
     names, shape = find_gene_names(dataset.feature_names, genes), (len(genes), dataset.shared_metacell_count)
-    flags = np.zeros((len(genes), len(np.unique(dataset.metacell_populations[: shape[1]]))), bool)
-    pooled = PooledFeatures(np.zeros(shape, np.float32), np.zeros(len(genes), np.float32), flags)
+    is_omitted = np.ones((len(genes), len(np.unique(dataset.metacell_populations[: shape[1]]))), bool)
+    values, deviations = np.zeros(shape, np.float32), np.zeros(len(genes), np.float32)
+    pooled = PooledFeatures(values, deviations, np.zeros(len(genes), bool), is_omitted)
     if found := list(filter(None, names)):
         for array, values in zip(pooled, sender.pool_genes(found), strict=True):
             array[list(map(bool, names))] = values

@@ -30,8 +30,9 @@ from fedmatch.releases.levels import compute_level_factors
 
 class Profiles(NamedTuple):
     means: Array
-    is_distorted: Array
+    is_omitted: Array
     """Both are indexed by shared population and feature."""
+    is_suppressed: Array
     predictabilities: Array
 
 
@@ -39,17 +40,19 @@ def compute_profiles(sender: Sender, dataset: PreparedDataset, names: Sequence[s
     """Return the profiles of the genes or markers `names`. They depend on no run and no other feature."""
     shared = SharedPopulations.read_dataset(dataset)
     shape = (len(shared.sizes),)
-    record_type = np.dtype([("means", "<f4", shape), ("is_distorted", "?", shape), ("predictability", "u1")])
+    record_type = np.dtype(
+        [("means", "<f4", shape), ("is_omitted", "?", shape), ("is_suppressed", "?"), ("predictability", "u1")]
+    )
 
     def summarize_feature(pooled: PooledFeatures) -> bytes:
         means, sums = shared.sum_values(pooled.values[0])
         predictability = compute_predictabilities(sums[None], pooled.deviations, shared)[0]
-        return np.array((means, pooled.is_distorted[0], predictability), record_type).tobytes()
+        return np.array((means, pooled.is_omitted[0], pooled.is_suppressed[0], predictability), record_type).tobytes()
 
     summaries = sender.summarize_features(f"profiles {CONTENT_VERSION}", summarize_feature, names)
     records = np.frombuffer(b"".join(summaries), record_type)
     means = records["means"].T * compute_level_factors(dataset, names)
-    return Profiles(means, records["is_distorted"].T, records["predictability"])
+    return Profiles(means, records["is_omitted"].T, records["is_suppressed"], records["predictability"])
 
 
 def authorize_features(
@@ -76,7 +79,7 @@ def compute_release(
         raise ReleaseError("the floors withhold every allowed feature, or none varies between the matched populations")
     arrays = {
         "profiles": values[:, is_released],
-        "is_suppressed": profiles.is_distorted[:, is_released].any(axis=0).astype(np.uint8),
+        "is_suppressed": profiles.is_suppressed[is_released].astype(np.uint8),
         "predictabilities": profiles.predictabilities[is_released],
         "directions": normalize_rows(average_groups(scores, groups, len(populations))),
         "pair_counts": pair_counts.astype(np.int32),

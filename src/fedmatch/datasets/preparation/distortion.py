@@ -1,8 +1,10 @@
 """In which populations the floors distort a feature. Every release of means takes its flags from here.
 
-A flag has no direction, and ignores the local cells and the two largest values of its population. See
-journal/released-means.md.
+The flags ignore the local cells and the two largest values of each population. What one donor causes shows only in
+a flag of the whole feature, which names no population. See journal/released-means.md.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 
@@ -13,6 +15,7 @@ from fedmatch.datasets.preparation.pools import compute_signal, get_max_signal_r
 from fedmatch.datasets.preparation.transposition import Column
 from fedmatch.numerics.kernels import compile_borrowing
 from fedmatch.numerics.linear_algebra import sum_rows
+from fedmatch.numerics.vectors import divide_safely
 
 _MAX_RATIO = 2
 """The largest ratio between the released and the measured mean of a population, in either direction."""
@@ -22,9 +25,16 @@ _GROUP_SHIFT = 8
 """A cell's code has its population in the lowest byte, and then its group."""
 
 
+class Flags(NamedTuple):
+    is_suppressed: bool
+    """Whether the feature is distorted anywhere. A cell's imputed value mixes several populations."""
+    is_omitted: Array
+    """bool[population]: what a table of means must not show."""
+
+
 @compile_borrowing
 def _add_column(column: Column, codes: Array, background: float, sums: Array, largest: Array, signals: Array) -> int:
-    """Add to each population's `sums` and descending `largest` values, and to the `signals` of each group of donors.
+    """Add to each population's `sums`, descending `largest` values, and `signals` of the groups of donors.
 
     Return the number of contributors. A negative code stands for a cell that enters no mean.
     """
@@ -34,7 +44,7 @@ def _add_column(column: Column, codes: Array, background: float, sums: Array, la
         if code >= 0:
             population = np.uint8(code)
             sums[population] += value
-            signals[np.uint32(code >> _GROUP_SHIFT)] += compute_signal(value, background)
+            signals[population, np.uint32(code >> _GROUP_SHIFT)] += compute_signal(value, background)
             contributor_count += int(value > background)
             if value > largest[population, MIN_CONTRIBUTOR_COUNT - 1]:
                 for rank in range(MIN_CONTRIBUTOR_COUNT):
@@ -53,6 +63,7 @@ class DistortionCheck:
         self._metacell_sizes = np.bincount(membership.metacells[is_shared]).astype(np.float64)
         self._cell_counts = np.bincount(self._populations, self._metacell_sizes)
         self._metacell_counts = np.bincount(self._populations)
+        self._has_donor_floor = membership.noise is not None
         self._max_signal_ratio = get_max_signal_ratio(membership.min_group_count)
 
     def _loses_signal(self, values: Array, group_signals: Array, background: float) -> bool:
@@ -61,19 +72,38 @@ class DistortionCheck:
         total, maximum = sum_rows(group_signals[None])[0], group_signals.max()
         return bool(maximum > self._max_signal_ratio * (total - maximum) or retained < _MIN_RETAINED_SHARE * total)
 
-    def flag_populations(self, column: Column, values: Array, background: float) -> Array:
-        """Return for each population whether the float32[shared meta-cell] pool means `values` misrepresent `column`.
+    def _measure_common_shares(self, signals: Array) -> Array:
+        """Return the share of each population's signal that remains if no donor dominates it."""
+        totals = sum_rows(signals)
+        return divide_safely(np.minimum(totals, (1 + self._max_signal_ratio) * (totals - signals.max(axis=1))), totals)
+
+    def flag_feature(self, column: Column, values: Array, background: float) -> Flags:
+        """Compare the float32[shared meta-cell] pool means `values` with the cells' `column`.
 
         A ratio does not count if the difference is under `RESOLVED_PEAK_SHARE` of the highest released mean, or under
-        the signal of the fewest contributors that the floors release. All are flagged if the whole feature is lost.
+        the signal of the fewest contributors that the floors release.
         """
-        zero_level, sums, signals = min(background, 0), np.zeros(len(self._cell_counts)), np.zeros(self._group_count)
-        largest = np.full((len(sums), MIN_CONTRIBUTOR_COUNT), zero_level, np.float64)
+        zero_level, count = min(background, 0), len(self._cell_counts)
+        sums, signals = np.zeros(count), np.zeros((count, self._group_count))
+        largest = np.full((count, MIN_CONTRIBUTOR_COUNT), zero_level, np.float64)
         contributor_count = _add_column(column, self._codes, background, sums, largest, signals)
         measured = (sums - sum_rows(largest - largest[:, -1:])) / self._cell_counts - zero_level
         released = np.bincount(self._populations, values) / self._metacell_counts - zero_level
-        lower, upper = np.maximum(np.minimum(measured, released), 0), np.maximum(measured, released)
-        min_signal = MIN_CONTRIBUTOR_COUNT * sum_rows(signals[None])[0] / max(contributor_count, 1)
+        group_signals = sum_rows(signals.T)
+        min_signal = MIN_CONTRIBUTOR_COUNT * sum_rows(group_signals[None])[0] / max(contributor_count, 1)
         tolerances = np.maximum(RESOLVED_PEAK_SHARE * released.max(), min_signal / self._cell_counts)
-        is_distorted = (upper > _MAX_RATIO * lower) & (upper - lower > tolerances)
-        return np.logical_or(is_distorted, self._loses_signal(values, signals, background))
+
+        def compare_means(means: Array) -> Array:
+            lower, upper = np.maximum(np.minimum(means, released), 0), np.maximum(means, released)
+            return np.logical_and(upper > _MAX_RATIO * lower, upper - lower > tolerances)
+
+        is_omitted = is_distorted = compare_means(measured) | self._loses_signal(values, group_signals, background)
+        if self._has_donor_floor:
+            floor = np.minimum(measured, background - zero_level)
+            common_means = floor + (measured - floor) * self._measure_common_shares(signals)
+            # A population without a valid pool must look the same whether no donor or a few express the feature.
+            is_withheld = np.bincount(self._populations, values > np.float32(background)) == 0
+            is_common = (_MAX_RATIO * common_means >= measured) | compare_means(common_means)
+            is_omitted = (is_distorted & is_common) | is_withheld
+            is_omitted |= (is_distorted & ~is_omitted).any()
+        return Flags(bool(is_distorted.any()), is_omitted)

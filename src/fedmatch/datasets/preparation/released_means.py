@@ -155,13 +155,14 @@ class _ColumnPooler:
             deficits = Column.compress_values(np.maximum(background - column.expand_values(len(self._cells)), 0))
             minima = -np.inf if self._is_scaled else np.minimum(values, 0)  # Noise can overshoot.
             values = np.maximum(values - self._average_column(deficits, feature, 0.0).values * is_background, minima)
-        is_distorted = self._check.flag_populations(column, values, background)
-        is_distorted &= len(pooled.means) > 1 or bool(np.ptp(values))  # A withheld feature must equal an absent one.
+        is_suppressed, is_omitted = self._check.flag_feature(column, values, background)
+        is_suppressed &= len(pooled.means) > 1 or bool(np.ptp(values))  # A withheld feature must equal an absent one.
         if is_centered and (self._is_scaled or is_background.all()):
             # A source's centre includes suppressed and local cells, so the z-score of a zero count would reveal them.
             signals, sizes = values - values.min(), self._pooler.sizes
             values = (signals - sum_rows(signals[None] * sizes) / sizes.sum()).astype(np.float32)
-        return PooledFeatures(values[None], np.array([pooled.deviation], np.float32), is_distorted[None])
+        deviations = np.array([pooled.deviation], np.float32)
+        return PooledFeatures(values[None], deviations, np.array([is_suppressed]), is_omitted[None])
 
 
 def map_pooled_features(
