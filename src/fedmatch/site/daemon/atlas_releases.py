@@ -7,6 +7,7 @@ from contextlib import suppress
 
 import msgspec
 
+from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
 from fedmatch.pki.encryption import verify_recipient_key
 from fedmatch.pki.identity import Identity
@@ -57,11 +58,11 @@ class AtlasSender:
             rejection = messages.Rejected("refused", str(error))
         except msgspec.DecodeError:
             rejection = messages.Rejected("failed", "the request is malformed")
-        except UnavailableError as error:
-            rejection = messages.Rejected("unavailable", str(error))
-        except (OSError, InputError) as error:
+        except (OSError, InputError, DamagedDatasetError) as error:  # Their messages have paths.
             _LOGGER.error("cannot handle a release of an atlas: %s", error)
             rejection = messages.Rejected("unavailable", "a disk operation failed")
+        except UnavailableError as error:
+            rejection = messages.Rejected("unavailable", str(error))
         return self._host.outbox.authorize_control_message(rejection)
 
     async def cache_labels(self, atlas: AtlasRecord) -> None:

@@ -11,6 +11,7 @@ from functools import partial
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
+from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError, PolicyError, UnavailableError
 from fedmatch.pki.encryption import StaleKeyError, decrypt_message, sign_recipient_key, verify_recipient_key
 from fedmatch.pki.identity import Identity
@@ -105,11 +106,11 @@ class ReleaseHandler:
             reply = messages.Rejected("refused", str(error))
         except (msgspec.DecodeError, ValueError):
             reply = messages.Rejected("failed", "the release is malformed")
-        except UnavailableError as error:
-            reply = messages.Rejected("unavailable", str(error))
-        except (OSError, InputError) as error:
+        except (OSError, InputError, DamagedDatasetError) as error:  # Their messages have paths.
             _LOGGER.error("cannot handle a release: %s", error)
             reply = messages.Rejected("unavailable", "a disk operation failed")
+        except UnavailableError as error:
+            reply = messages.Rejected("unavailable", str(error))
         return self._host.outbox.authorize_control_message(reply)
 
     def _verify_request(self, signed_release: Signed, *, is_sender: bool) -> tuple[ReleaseRequest, RunRecord]:
