@@ -75,10 +75,13 @@ The servers' CPU time rose from 0.15 to 0.19 s for each run to 0.22 to 0.26 s. W
   separate model with three clients (338,735 states) found no violation of `choose_proposal` either.
 - The simulator's `--atlases` lets two clients send random commands to one name, under its faults and changes of servers. The code
   before this change violated a promise in 9 of 20 seeds: lost updates, a forked version, a success that became a cancellation,
-  runs that went back, and a version that failed. The new code did so in none of 199 seeds, with 165 lost disks and 116 completed changes of servers.
+  runs that went back, and a version that failed. The new code did so in none of 229 seeds, with 194 lost disks and 135 completed changes of servers.
 - The fault check's cluster `atlases` has the same two clients. With 24 and 100 faults on real processes, their 212 replies had no violation.
 
 ## Open
 
 A submission does not wait for every absent site, so it can reuse a name whose only remaining copies are at such sites. When they
 return, the higher version hides the other atlas. Waiting would let one site that has never connected block every new atlas.
+
+From the code, without a test: a submission that stops after its first proposal blocks its name until its sites return or are
+retired. A site that is restored with earlier annotations fails an unfinished version, which an update then completes.
