@@ -27,6 +27,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 - [How small the readers can be](input-size.md)
 - [Built-in links](input-links.md)
 - [Links must not contradict the built-in table](conflicting-links.md)
+- [Joins and proofs concern the very cells and matrix](input-joins-and-proofs.md)
 
 ## Preparation
 
@@ -50,6 +51,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 - [Columns that describe donors, edits, and a filter's mask](release-attributes.md)
 - [Hiding one donor in tables of population means](release-levels.md)
 - [One table of the messages that a site sends and answers](egress-table.md)
+- [Means that the floors distort](released-means.md)
 
 ## The method
 
@@ -59,6 +61,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 - [Declarations, local cells and the simulator's genes](lineages-interface.md)
 - [Traces of a lineage, unchecked runs and unknown meta-cells](lineage-traces.md)
 - [A filter states whether it selects types or a region](filter-kinds.md)
+- [Types that only one site has](site-only-types.md)
 
 ## The method of 0.1.0, since replaced
 
@@ -96,6 +99,8 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 - [The atlas's consensus, and the warning of swapped labels](atlas-consensus.md)
 - [One embedding for all sites of an atlas](atlas-embedding.md)
 - [The catch-up rule for atlases](atlas-quorums.md)
+- [The decisions of an atlas](atlas-decisions.md)
+- [One gate for what leaves a site, and one for exports](gates.md)
 
 ## A site's storage
 
@@ -112,6 +117,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 - [What a withdrawal covers](withdrawal-coverage.md)
 - [Persons are declared, not inferred](persons-registry.md)
 - [Only the serving process publishes, and names have generations](publication.md)
+- [Rules for imports and corrections](persons-corrections.md)
 
 ## Upgrades
 
@@ -203,3 +209,5 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 ## Bugs
 
 [The index of bugs](bugs/README.md) lists one file for each: how it was found, its cause, the fix or the failed attempts, and its test.
+[`finds/`](finds/) holds the scripts of independent tests, which exit with 1 if they show their bug. Each area's `LEADS.md` says what
+held and what is untried.

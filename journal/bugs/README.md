@@ -1,7 +1,7 @@
 # Bugs
 
 Each file has one bug: how it was found, its cause, the fix or the failed attempts, and its test.
-[Known issues](../../docs/known-issues.md) lists the open ones that users can meet.
+[Known issues](../../README.md#known-issues) lists the open ones that users can meet.
 
 ## Reading files and columns
 
@@ -70,6 +70,21 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A Zarr store was refused for a dropped feature](zarr-zero-feature.md)
 - [A zero-filled batch between the sampled blocks was accepted](zero-filled-batch-escapes-sample.md)
 - [Zero-filled markers passed in sparse and small sources](zero-filled-markers.md)
+- [A Windows-1252 table was refused if it began with ASCII](encoding-from-prefix.md)
+- [A gene with subnormal or huge values ended a preparation](extreme-gene-values.md)
+- [Genes, hashtags and clinical scores were read as features of the wrong kind (partly open)](foreign-feature-columns.md)
+- [A compressed h5ad file got an error about a plugin directory](hdf5-plugin-compression.md)
+- [Extreme dates, Latin-1 arguments and damaged backups ended in tracebacks](input-tracebacks.md)
+- [The coordinates of the cell metadata were ignored](metadata-coordinates-ignored.md)
+- [Cell metadata was joined by row numbers that denote other cells](metadata-joined-by-position.md)
+- [The global coordinates of a MuData file were lost](mudata-global-coordinates.md)
+- [Cell names of two numbers were cut at their space](names-cut-at-space.md)
+- [A patient column named ID replaced the barcodes](patient-column-as-cell-id.md)
+- [Two genes with one symbol were exchanged between files](repeated-symbols-exchanged.md)
+- [The imputed genes under another key were read as the protein data](result-read-as-protein-table.md)
+- [A file's own column sample made visits count as donors](sample-column-hides-file.md)
+- [A sample sheet annotated another directory's files of the same name](sheet-of-other-directory.md)
+- [A square Matrix Market file was read transposed](square-matrix-orientation.md)
 
 ## Value scales
 
@@ -87,6 +102,11 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [Rounded logarithms of smoothed genes were transformed twice](rounded-logarithms-read-as-linear.md)
 - [Genes with a total of 1 were in effect not log-transformed](small-genes-stay-linear.md)
 - [Linear FCS values saved as fractions were not compensated](small-linear-fcs-stays-uncompensated.md)
+- [The option to compensate could do nothing](compensate-without-effect.md)
+- [Floating-point FCS values were exponentiated](fcs-floats-exponentiated.md)
+- [The log1p record of a layer proved the scale of X](log1p-record-of-a-layer.md)
+- [One z-scored file among logarithms was accepted](scaled-file-among-logarithms.md)
+- [Logarithms that were scaled without centring were read as linear](uncentred-z-scores.md)
 
 ## Lineages and the verdict
 
@@ -109,6 +129,11 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [An undeclared run gave a third of the cells a wrong lineage](undeclared-lineages.md)
 - [An undeclared tumour is partly matched with RNA that lacks it](undeclared-tumour-matched.md)
 - [A wrong declaration gave most cells a wrong lineage](wrong-declarations.md)
+- [A lineage of two donors was partly labelled as another](floor-mislabels-local-lineage.md)
+- [RNA in counts per million lost its NK lineage](genes-per-million-lose-nk.md)
+- [RNA monocytes were labelled as neutrophils](monocytes-labelled-as-neutrophils.md)
+- [Reordering a file's rows changed transferred labels](row-order-changes-labels.md)
+- [In a sampled dataset, the order of the rows changed the scores](row-order-changes-scores.md)
 
 ## Filters
 
@@ -124,6 +149,8 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A filter on a region left cells unmatched that have a counterpart](region-filter.md)
 - [A corrected filter got the refusal of a cancelled run](stale-filter-refusal.md)
 - [A filter on several cell types matched the partner's other types](type-filters.md)
+- [A filter on a minority type gave its label to another lineage](type-filter-matches-other-lineage.md)
+- [A few unknown meta-cells left half of a tumour unmatched](unknown-metacells-unmatch-tumours.md)
 
 ## Labels, genes and exports
 
@@ -146,6 +173,17 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A repeated transfer delivered the labels from before a correction](stale-labels-after-interrupt.md)
 - [A diagnosis with three values passed in the label of one cell type](tumour-subtype-labels.md)
 - [A gene that a rare lineage lacks was imputed as expressed](ubiquitous-gene.md)
+- [`annotate` gave an added batch the results of another batch](annotate-joins-other-batch.md)
+- [annotate replaced the user's own columns](annotate-replaces-own-fields.md)
+- [Earlier runs transferred outdated labels after a source was sorted](earlier-version-keeps-old-labels.md)
+- [An export called a recoverable run unknown](export-calls-recovering-run-unknown.md)
+- [Fold changes ranked genes first that do not differ](false-markers-in-fold-changes.md)
+- [The map reported suppressed markers as measurements](map-shows-suppressed-marker.md)
+- [fedmatch.match raised errors of h5py, anndata and Python](match-foreign-errors.md)
+- [The R recipe merged the labels 1.1 and 1.10](r-recipe-converts-labels.md)
+- [Renumbered names such as `cell-7` got other cells' results](renumbered-cell-names.md)
+- [A tumour gene was imputed in T cells as usable](tumour-gene-in-t-cells.md)
+- [An object with all imputed genes could not be saved](wide-imputed-frame.md)
 
 ## Reports and the dashboard
 
@@ -163,6 +201,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A label's colour changed between reports](report-label-colours.md)
 - [The report did not say which populations it lists](report-omits-local-populations.md)
 - [A site's report omitted the warnings of its export](report-omits-warnings.md)
+- [The reports and the dashboard misled in five places](misleading-pages.md)
 
 ## Disclosure
 
@@ -174,9 +213,15 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [The progress of a release showed the number of local cells](release-progress.md)
 - [A z-scored gene below the floors showed how many cells express it](scaled-gene-of-one-donor.md)
 - [Latent scores left after an inconclusive round 0](scores-after-inconclusive-verdict.md)
-- [Suppressed means describe a dominant donor (open)](dominated-pools.md)
+- [Suppressed means describe a dominant donor](dominated-pools.md)
 - [Disclosures that the floors do not prevent](threshold-limits.md)
 - [A population of two donors was partly shared](two-donor-population.md)
+- [Outdated servers vouched for a snapshot's export](export-counts-outdated-servers.md)
+- [A blocked disk kept runs visible to an unlisted researcher](frozen-mirror-keeps-runs-visible.md)
+- [Outdated catalogs showed what a policy had hidden](outdated-catalogs-grant-access.md)
+- [Datasets with a known fault kept releasing means](outdated-datasets-release-means.md)
+- [The refusal of a column showed that one donor has a value](refusal-reveals-one-donor.md)
+- [A release or a map left after `site remove-run`](release-after-run-removal.md)
 
 ## Withdrawals and persons
 
@@ -252,6 +297,32 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A dataset without a successor was listed as published](withdrawn-dataset-listed-as-published.md)
 - [A dataset without a successor stayed published](withdrawn-dataset-stays-published.md)
 - [A withdrawn donor returned as 17.0](withdrawn-id-returns-as-float.md)
+- [Rows of `--donor-map` for later batches were discarded](addition-forgets-donor-map.md)
+- [`--add` stored cells that `--exclude` had kept out](addition-forgets-exclusions.md)
+- [`--add` accepted another measurement of the markers](addition-has-other-measurement.md)
+- [`--add` dropped or detached an earlier batch with the same file name](addition-replaces-batch.md)
+- [An earlier version without donors escaped withdrawals](assignment-misses-earlier-versions.md)
+- [Reusing one file name ended the comparison for every batch](detachment-of-all-batches.md)
+- [A swap stayed in place if the corrected source excluded the person](excluded-rows-hide-correction.md)
+- [A further exclusion left the matching cells of other batches shared](exclusion-skips-stored-batches.md)
+- [A link of donors in a stopped site was lost with its disks](link-lost-with-disks.md)
+- [`site datasets` named no problem while a changed source blocked transfers](listing-omits-changed-source.md)
+- [A withdrawal kept the cells of an id that the source had merged](merged-ids-escape-withdrawal.md)
+- [A restored dataset with two moved batches could not be prepared](moved-batches-wait-for-each-other.md)
+- [`--reassign-donors` changed too few cells, or too many](reassignment-of-whole-ids.md)
+- [Correcting a link in a new cohort published withdrawn persons again](reassignment-readmits-withdrawn-persons.md)
+- [A withdrawn person's cells were imported again without one feature](reduced-copies.md)
+- [After scanpy had normalised a source, the remedies led in a circle](refusal-hides-changed-option.md)
+- [A swap with a withdrawn person could not be corrected](refused-correction-keeps-withdrawn-person.md)
+- [A source given with `..` counted as deleted once the working directory was renamed](relative-source-path.md)
+- [Repeating one batch could drop another](repetition-harms-other-batch.md)
+- [A withdrawal left the target of a linked result](replaced-link-keeps-target.md)
+- [Undoing a wrong correction after a withdrawal was refused](reverted-swap.md)
+- [What a killed erasure left escaped the next one](temporary-files-escape-erasure.md)
+- [A source that the site's user could not reach counted as deleted](unreachable-source.md)
+- [A withdrawal ignored an edit that named the person for the first time](withdrawal-ignores-other-sources.md)
+- [A withdrawn person's diagnosis stayed in the catalog](withdrawal-keeps-excluding-column.md)
+- [A remote worker kept the cells of a removed version](worker-keeps-removed-version.md)
 
 ## Removals, policies and dataset names
 
@@ -276,6 +347,17 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [The status of a removed run was a plain success](status-hides-removal.md)
 - [A new run succeeded on a superseded dataset](superseded-dataset-starts-run.md)
 - [Listed researchers lost the runs of a superseded dataset](superseded-runs-hidden.md)
+- [After a clock step, the audit log omitted a policy edit](clock-step-hides-policy-edit.md)
+- [After a hard-link copy, a stopped site removed nothing](hard-link-copy-blocks-removal.md)
+- [A misspelt partner looked as if nothing had left](misspelt-filter-lists-nothing.md)
+- [A misspelt table of the policy restricted nothing](misspelt-policy-table.md)
+- [Two tables of unknown datasets were judged wrongly](policy-table-comparison.md)
+- [A power loss undid a policy edit that the servers held](power-loss-undoes-policy-edit.md)
+- [A repeated request that the policy refused had no audit entry](repeated-denial-has-no-entry.md)
+- [A repeated release did not renew its run](repeated-release-does-not-renew.md)
+- [The run of two retired sites could not be removed](retired-sites-block-removal.md)
+- [A site with over 100,000 removals lost its servers](too-many-removal-keys.md)
+- [One wrong clock made retention delete new results](wrong-clock-expires-runs.md)
 
 ## Backup and restore
 
@@ -306,6 +388,14 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [One unreadable copy prevented any backup](unreadable-copy-blocks-backup.md)
 - [An unverified backup replaced the last intact copy of a result](unverified-backup-replaces-intact-one.md)
 - [During a backup, a withdrawal stopped nothing](withdrawal-waits-for-backup.md)
+- [A backup omitted the cells of a dataset named `preparing-*`](backup-omits-dataset-by-name.md)
+- [A backup did not list the tables that its restore needs](backup-omits-needed-table.md)
+- [`backup` kept an outdated file for losses that it did not hold](backup-reports-false-losses.md)
+- [After a killed backup, a site depended on the backup volume](killed-backup-blocks-site.md)
+- [A reinstalled site used a withdrawn donor, under a second secret](reinstalled-site-forgets.md)
+- [A restored site deleted dataset versions that nobody had removed](restore-deletes-earlier-versions.md)
+- [A restored site forgot a withdrawal of release 0.4.0](restore-excuses-old-withdrawal.md)
+- [A slow backup stalled filters and label transfers](slow-backup-stalls-releases.md)
 
 ## Disks and stored files
 
@@ -340,6 +430,14 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A briefly full disk destroyed a dataset during a withdrawal](truncated-array.md)
 - [One failed disk blocked export and backup](unreadable-disk.md)
 - [A corrupt cursor could skip records, and a large ledger answered unverified](unverified-ledger.md)
+- [A flipped bit in a site's ledger blocked its exports](corrupt-ledger-blocks-commands.md)
+- [With a failed ext4 volume, commands did not read the other disk](failed-ext4-blocks-export.md)
+- [A former mirror kept withdrawn donors](former-mirror-keeps-data.md)
+- [Three failures of storage were left until a restart, or misreported](leftovers-of-failed-storage.md)
+- [A directory that was linked to another file system took no new files](linked-directory-takes-no-files.md)
+- [One file below a mount point passed for the volume](missing-volume-accepted.md)
+- [A volume that returned under a serving site hid its files](mount-over-serving-mirror.md)
+- [`check` and `backup` filled a mirror that was configured by mistake](repair-fills-wrong-mirror.md)
 
 ## Diagnosis with `check`
 
@@ -353,6 +451,8 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [`check` passed a policy that allows no link](check-passes-policy-without-links.md)
 - [`check` reported a running removal as incomplete](check-reports-running-removal.md)
 - [`check` did not exit after its disk probe had timed out](check-waits-for-blocked-probe.md)
+- [`check` as root passed a site that could not read its policy](check-as-root-misses-owner.md)
+- [`check` called an audit log intact that had lost an entry](lost-audit-entry-unreported.md)
 
 ## Replication, statuses and lists
 
@@ -389,6 +489,41 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A silent site counted for an answer](silent-site-counts.md)
 - [A snapshot exported a run whose record showed its removal](snapshot-ignores-notices.md)
 - [A server from a volume snapshot counted for quorums](snapshot-server-counts.md)
+- [A request whose last copy is at a retired site is lost (open)](last-copy-at-retired-site.md)
+- [Lists omitted runs without a warning](lists-omit-runs.md)
+- [A lookup by name listed the whole history](name-lookups-list-all-runs.md)
+- [A cancellation that no site had stored blocked the run's status](unconfirmed-cancellation-blocks-status.md)
+
+## Atlases
+
+- [A cancellation changed an atlas's reported outcome](atlas-cancel-changes-outcome.md)
+- [A site exported a replaced or removed atlas as the current one](atlas-export-misses-update.md)
+- [An atlas ran for ever after one of its runs was removed](atlas-hangs-after-run-removal.md)
+- [An inconclusive run's scores left under `accept_inconclusive = false`](atlas-ignores-accept-inconclusive.md)
+- [An atlas showed no notice of a withdrawal](atlas-ignores-published-withdrawal.md)
+- [A request during a change of servers raised `KeyError`](atlas-index-empty-during-reload.md)
+- [One version of an atlas mixed old and corrected labels](atlas-mixes-label-versions.md)
+- [The status of an unfinished atlas took back a run's outcome](atlas-status-goes-back.md)
+- [An atlas stopped when the certificate that had signed it expired](atlas-stops-after-renewal.md)
+- [A backup replaced the only file with an atlas or its alignment](backup-misses-deleted-atlas.md)
+- [Concurrent updates created two versions with one number](concurrent-updates-fork-atlas.md)
+- [A failed atlas became unfinished, and blocked its researcher's commands](ended-atlas-blocks-commands.md)
+- [An export did not say that an inconclusive run had entered its axes](export-omits-inconclusive-axes.md)
+- [Atlas commands waited for a hung server in every request](hung-server-delays-atlas-commands.md)
+- [NA in a label map became an atlas label](label-map-na.md)
+- [Labels left, and runs started, after a confirmed `atlas cancel`](labels-after-atlas-cancel.md)
+- [A site that lost both disks could not regain its alignments](lost-alignment-needs-all-sites.md)
+- [A server's lost disk and an absent site blocked every command on an ended atlas](lost-progress-blocks-drop.md)
+- [A gene and a marker shared one column of the map](map-joins-gene-and-marker.md)
+- [A site that had lost a write still confirmed it](outdated-site-confirms-atlas-write.md)
+- [A record's merge dropped deliveries and notices](record-drops-deliveries.md)
+- [A confirmed removal of an atlas left the run of two absent sites](removal-misses-absent-pair.md)
+- [A revocation undid a confirmed removal of an atlas at absent sites](revocation-undoes-atlas-removal.md)
+- [A reverted site did not request an atlas's labels again](snapshot-keeps-superseded-labels.md)
+- [An atlas that completed without a client was paused once a site stopped](unobserved-atlas-end.md)
+- [An update of a paused atlas replaced its exported axes](update-forgets-exported-axes.md)
+- [A withdrawal changes other donors' atlas labels (open)](withdrawal-changes-atlas-labels.md)
+- [A server aligned a summary after a withdrawal, an edit or a revocation](withdrawn-summary-is-aligned.md)
 
 ## Changes of servers
 
@@ -412,6 +547,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A snapshot from before a change of servers exported a withdrawn donor](snapshot-with-old-membership.md)
 - [A stray entry in a server's `withdrawals/` stopped `change-servers`](stray-entry-blocks-server-change.md)
 - [A submit never returned while a server's removal was incomplete](submit-spins-during-change.md)
+- [A command never learned that its three servers had been removed](client-misses-change-of-servers.md)
 
 ## Certificates and revocation
 
@@ -429,6 +565,11 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A waiting run was refused although its researcher had renewed](run-refused-after-renewal.md)
 - [A run with an invalid notice could neither end nor be cancelled](run-stuck-after-key-replacement.md)
 - [A site sent scores to a partner that it had revoked](scores-to-revoked-partner.md)
+- [A slow clock at the CA undoes a confirmed removal (open)](authority-clock-undoes-removal.md)
+- [A copy of generated files admitted a revoked worker again](copy-readmits-worker.md)
+- [A list from a CA with a fast clock locked out every node](fast-authority-clock-locks-out.md)
+- [A restored CA reported a revocation that revoked nothing](restored-authority-revokes-nothing.md)
+- [A worker that the inventory had moved still served its first site](worker-keeps-former-site.md)
 
 ## Upgrades
 
@@ -443,6 +584,12 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A dataset of 0.3.0 could not be prepared again under its name](upgraded-dataset-keeps-no-name.md)
 - [An exclusion blocked the releases of an upgraded dataset](upgraded-exclusion.md)
 - [The first upgraded server failed runs of the previous release](upgraded-server-fails-old-runs.md)
+- [What the import bugs of release 0.5.0 have left at a site](damage-of-release-0.5.md)
+- [After the documented way back, a site exported nothing](going-back-does-not-export.md)
+- [The migration linked two strangers from one path](migration-links-strangers.md)
+- [A dataset of release 0.4.0 could not always be prepared again under its name](old-dataset-keeps-its-name.md)
+- [A withdrawal missed the person in an old dataset with the same id, or without donors](unlinked-old-ids.md)
+- [A default mirror that 0.5.0 had left kept a withdrawn donor](upgrade-forgets-default-mirror.md)
 
 ## Stalls and processes
 
@@ -465,6 +612,25 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A stopped release worker blocked a site's filters and releases](stopped-release-worker.md)
 - [`fedmatch match` failed after a suspension](suspended-match.md)
 - [Workers imported the readers' libraries](worker-imports-readers.md)
+- [A client could not submit after a change of directory](client-after-chdir.md)
+- [Waiting clients locked out the shard that they waited for](clients-take-all-descriptors.md)
+- [A server logged a traceback when a client disconnected](disconnection-logs-traceback.md)
+- [Equal releases destroyed each other's keys](equal-releases-livelock.md)
+- [A failing worker got every retry](failing-worker-gets-every-retry.md)
+- [After a fork, a client returned another run's status](forked-client.md)
+- [A server that was slow now and then starved a run](handover-starves-long-rounds.md)
+- [An invalid host of a worker stopped a withdrawal before its successor](invalid-worker-host.md)
+- [An atlas started a process for most label transfers](label-transfers-start-processes.md)
+- [A kill during the copy to the mirror discarded a preparation](late-kill-discards-preparation.md)
+- [A long queue blocked a server's event loop](long-queue-blocks-server.md)
+- [Preparation took time quadratic in the number of donors](many-donors-quadratic-sample.md)
+- [With many meta-cells, a preparation passed its memory check and then ran out](memory-estimate-ignores-metacells.md)
+- [A message above the limit closed its link, for ever](oversized-messages-close-links.md)
+- [A site's log had lines that were not JSON](plain-lines-in-site-log.md)
+- [A site's command imported cells into a server's directory](site-command-in-other-role.md)
+- [A site on a slow link never caught up](slow-link-times-out.md)
+- [A researcher's text could control the steward's terminal](unescaped-names-reach-steward.md)
+- [A worker whose restart failed kept a withdrawn donor](worker-survives-failed-restart.md)
 
 ## Tests and benchmarks
 
@@ -481,3 +647,4 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [The benchmark and a cluster disagreed on the large tumour](tumour-benchmark-difference.md)
 - [The fault check excused failures and had blind spots](weakened-fault-checks.md)
 - [Three privacy tests had been weakened](weakened-privacy-tests.md)
+- [No archive pinned the stored formats of 0.5.0](no-archive-of-release.md)
