@@ -294,7 +294,14 @@ def test_a_filter_on_myeloid_cells_finds_the_unknown_ones_of_the_partner(spleen,
     assert get_matched_share(run, "protein", is_permitted & (protein.labels == "pDC")) > 0.9
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the share varies around the limit, which 0.4.0 met")
+def test_a_filter_on_myeloid_cells_finds_myeloid_partners_if_granulocytes_are_declared(tissues):
+    spleen = [tissues.prepare_tissue(SPLEEN, side, (*BLOOD, "erythroid", "granulocyte")) for side in ("protein", "rna")]
+    is_myeloid = [find_cells(tissue, "Mono", "Mph", "Neutro", "DC", "pDC") for tissue in spleen]
+    run = match_tissues(*spleen, tissues.read_links(SPLEEN), protein=is_myeloid[0])
+    assert compute_partner_shares(run, "protein", spleen[1], is_myeloid[1])[is_myeloid[0]].mean() > 0.85
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="half of the undeclared neutrophils are left out")
 def test_a_filter_on_myeloid_cells_finds_myeloid_partners_for_most_of_them(spleen, myeloid_run):
     run, is_myeloid = myeloid_run
     assert compute_partner_shares(run, "protein", spleen[1], is_myeloid[1])[is_myeloid[0]].mean() > 0.85

@@ -143,7 +143,7 @@ def test_gene_of_one_cell_or_one_donor_reads_like_an_absent_gene(consortium, run
 def measure_dominated_share(run, donors):
     """Return the share of the rows that the server received in which one donor has over half of the cells."""
     counts = np.zeros((run.cell_metacells.max() + 1, donors.max() + 1))
-    np.add.at(counts, (run.cell_metacells, donors), run.is_counted)
+    np.add.at(counts, (run.cell_metacells, donors), 1)
     counts = counts[: len(run.sent[-1]["direction_codes"])]
     return np.mean((2 * counts.max(axis=1) > counts.sum(axis=1)) | (np.count_nonzero(counts, axis=1) < FLOOR))
 
@@ -171,7 +171,7 @@ def test_clone_of_one_donor_is_not_recovered(consortium):
     tables["report"] = np.eye(len(run.markers))[np.array(highest_links, int)]
     figures = {"dominated_share": (measure_dominated_share(run, get_donors(cells)), 0)}
     is_in_rows = run.cell_metacells[clone] < len(run.sent[-1]["direction_codes"])
-    figures["clone_cells_in_rows"] = (np.sum(is_in_rows & run.is_counted[clone]), 0)
+    figures["clone_cells_in_rows"] = (np.sum(is_in_rows), 0)
     for name, table in tables.items():
         table = table[:, [run.markers.index(probe) for probe in PROBES[1:]]].astype(float)
         statistics = [table.max(axis=0), table.std(axis=0), np.percentile(table, 95, axis=0)]
