@@ -28,7 +28,21 @@ I chose, and the second of the other datasets. A left-out type is *distinguishab
 
 Rule 2 alone keeps 0.804/0.791 of the right cells. With the 70th percentile instead of the median, it caps 9 points more of the distinguishable types in the first half and 3 in the second; I kept the median.
 
+## Result
+
+Through `fedmatch.match`, with one seed. Entries are the shares of cells with a `match_label_score` of at least 0.7.
+
+| Cells | 0.5.0 | Now |
+|---|---|---|
+| Neutrophils and mast cells of three datasets | 0.72 to 1.00 | 0.00 to 0.12 |
+| CD4 or CD8 T cells left out of `cytof_marrow` or `mibi_dcis`, at most | 0.99 | 0.21 |
+| 35 distinguishable types that are left out | 0.70/0.52 | 0.59/0.28 |
+| 69 other types that are left out | 0.73/0.52 | 0.64/0.47 |
+| Shared types, right and confident | 0.760/0.755 | 0.754/0.722 |
+
 ## What remains
+
+- The RNA plasmablasts of `mibi_breast` went from 0.00 to 0.99. An independent analysis, which saw the same with rule 1, takes their partners for mislabelled plasma cells; I did not check that.
 
 - CD4 and CD8 cells stay confident where the partner's other labels still hold such cells. Without its CD4 labels, 5% of the protein meta-cells of `teaseq` are CD4 T cells by their markers.
 - Siblings and continua stay confident, such as naive against memory T cells, and cDCs. The links do not separate them.
