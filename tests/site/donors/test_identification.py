@@ -56,6 +56,21 @@ def test_known_id_with_exactly_the_same_cells_is_the_same_person(site, cohort, f
     assert {item.cohort for item in read_registry(site.layout).ids} == {"trial"}
 
 
+@pytest.mark.parametrize(("first", "second"), [("100000", "1e+05"), ("1.05e+07", "10500000")])
+def test_number_with_an_exponent_does_not_become_another_person(site, cohort, first, second):
+    site.prepare_cells("blood", rename_donors(cohort, ["A0", first, "A2", "A3", "A4", "A5"]))
+    site.withdraw_donor("blood", first)
+    biopsies = rename_donors(create_other_cohort(), ["B0", second, "B2", "B3", "B4", "B5"])
+    for cohort_name in (None, "default"):
+        with pytest.raises(InputError, match="is the same number as the site's id"):
+            site.prepare_cells("biopsies", biopsies, cohort=cohort_name)
+    site.prepare_cells("biopsies", biopsies, donor_map={second: [first]})
+    site.prepare_cells("biopsies", biopsies)
+    assert site.count_cells("biopsies") == REMAINING_COUNTS
+    with pytest.raises(InputError, match="one donor in two spellings"):
+        site.prepare_cells("both", rename_donors(create_other_cohort(2), [first, second, *"CDEF"]), cohort="trial")
+
+
 def test_subset_of_known_donors_is_a_question(site, cohort):
     site.prepare_cells("blood", cohort)
     with pytest.raises(InputError, match="already has the donor ids"):

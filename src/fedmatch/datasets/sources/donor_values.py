@@ -4,7 +4,7 @@ import re
 import shlex
 from collections.abc import Collection, Iterable, Sequence
 
-from fedmatch.datasets.donor_ids import normalize_id
+from fedmatch.datasets.donor_ids import normalize_id, normalize_numeric_id
 from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.datasets.sources.vocabulary import split_words
 from fedmatch.errors import InputError
@@ -27,14 +27,15 @@ _CELL_COLUMN = re.compile(
 
 
 def check_spellings(column: str, values: Iterable[object]) -> None:
-    """Raise InputError if distinct `values` differ only in case, Unicode form, punctuation or leading zeros."""
+    """Raise InputError if distinct `values` differ only in case, Unicode form, punctuation or the form of a number."""
     spellings: dict[str, object] = {}
     for value in values:
-        if (first := spellings.setdefault(normalize_id(value), value)) != value:
-            raise InputError(
-                f"column {column!r} has the values {first!r} and {value!r}, which seem to be one donor in two "
-                "spellings; give each donor one spelling, and different donors clearly different ones"
-            )
+        for form in (normalize_id(value), normalize_numeric_id(str(value))):
+            if (first := spellings.setdefault(form, value)) != value:
+                raise InputError(
+                    f"column {column!r} has the values {first!r} and {value!r}, which seem to be one donor in two "
+                    "spellings; give each donor one spelling, and different donors clearly different ones"
+                )
 
 
 def _is_placeholder(value: str) -> bool:

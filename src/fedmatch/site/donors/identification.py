@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from fedmatch.datasets.donor_ids import normalize_id
+from fedmatch.datasets.donor_ids import normalize_id, normalize_numeric_id
 from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.errors import InputError
 from fedmatch.site.donors.copies import Copy
@@ -64,12 +64,29 @@ def _check_no_known_ids(registry: Registry, ids: Iterable[DonorId]) -> None:
         )
 
 
+def _check_no_respelled_numbers(registry: Registry, ids: Iterable[DonorId], declaration: Declaration) -> None:
+    """R writes the number 100000 as 1e+05, which has another normal form and so would become another person."""
+    known_ids = [item for item in registry.ids if not declaration.cohort or item.cohort == declaration.cohort]
+    numbers = {normalize_numeric_id(item.text): item for item in known_ids}
+    mapped_forms = set(map(normalize_id, declaration.donor_map))
+    for item in ids:
+        known = numbers.get(normalize_numeric_id(item.text), item)
+        if item.normal_form != known.normal_form and item.normal_form not in mapped_forms and not registry.has_id(item):
+            raise InputError(
+                f"the donor id {item.text!r} is the same number as the site's id {known}. If they are one person, "
+                f"write it as {known.text!r} in the source, or map it to that id with --donor-map. If they are "
+                "different persons, pass --cohort with a new name"
+            )
+
+
 def identify_donors(
     registry: Registry, source: SourceDonors, declaration: Declaration
 ) -> tuple[str, dict[str, DonorId]]:
     """Return the cohort of the dataset, and the id that each value of the donor column stands for."""
     if declaration.cohort:
-        return declaration.cohort, {value: DonorId.create(declaration.cohort, value) for value in source.values}
+        ids = {value: DonorId.create(declaration.cohort, value) for value in source.values}
+        _check_no_respelled_numbers(registry, ids.values(), declaration)
+        return declaration.cohort, ids
     proven_ids = _find_proven_ids(registry, source) if source.values else {}
     cohorts = [item.cohort for item in _list_own_attributions(registry, source)[-1:]]
     cohort = [*cohorts, *sorted({item.cohort for item in proven_ids.values()}), DEFAULT_COHORT][0]
@@ -77,6 +94,7 @@ def identify_donors(
     mapped_forms = set(map(normalize_id, declaration.donor_map))
     undeclared = (value for value in ids if value not in proven_ids and ids[value].normal_form not in mapped_forms)
     _check_no_known_ids(registry, map(ids.__getitem__, undeclared))
+    _check_no_respelled_numbers(registry, ids.values(), declaration)
     return cohort, ids
 
 
