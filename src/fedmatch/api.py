@@ -27,6 +27,7 @@ from fedmatch.results.annotate import (
     RUN_SUFFIXES,
     TableContainer,
     check_fields_are_free,
+    check_result_fits,
     check_target,
     choose_keys,
     copy_fields,
@@ -248,7 +249,7 @@ def match(
                 message += ". Pass keep_features for a marker, and else drop_features"
             raise (RunError if isinstance(error, RunError) else InputError)(message) from None
     for side in SIDES:
-        check_fields_are_free(objects[side], "match", list_suffixes(results[side]), side)
+        check_result_fits(objects[side], "match", list_suffixes(results[side]), side)
     if summary.warning:
         warnings.warn(summary.warning, stacklevel=2)
     for warning in filter(None, (results[side].uns["match"].get(key) for side in SIDES for key in SITE_WARNING_KEYS)):
@@ -323,7 +324,7 @@ def annotate(
             check_target(table, key=key)
         result = load_cells(source, table.obs_names)
     for prefix, key in keys.items():
-        check_fields_are_free(table, key, list_suffixes(result, prefix))
+        check_result_fits(table, key, list_suffixes(result, prefix))
         for warning in filter(None, map(result.uns[prefix].get, WARNING_KEYS)):
             warnings.warn(warning, stacklevel=2)
     for prefix, key in keys.items():

@@ -86,7 +86,8 @@ def test_imputation_averages_within_a_population_and_keeps_missing_values():
 
 
 def test_earlier_fields_are_dropped_without_their_list_in_uns(result_path):
-    columns = ("match_label_type", "match_label_type_score", "match_reason", "match_label_curated")
+    labels = ("match_label", "match_label_score", "match_label_type", "match_label_type_score")
+    columns = (*labels, "match_reason", "match_label_curated")
     data = anndata.AnnData(obs=pd.DataFrame({name: [1] for name in columns} | EARLIER_COLUMNS, index=["b"]))
     fedmatch.annotate(data, result_path)
     assert data.obs.columns.tolist() == ["match_label_curated", "match_pair"]
@@ -216,11 +217,28 @@ def test_own_column_that_the_result_lacks_survives_repeated_annotations(result_p
         assert data.obs.to_dict("list") == {"match_label": ["case"], "match_pair": [1]}
 
 
-def test_own_atlas_label_is_refused_before_any_field_is_added(tmp_path):
+@pytest.mark.parametrize("entry", [{}, {"match": {"run_id": "0" * 24}}], ids=["concatenation", "export"])
+def test_scored_labels_of_unknown_origin_are_replaced_only_by_name(result_path, tmp_path, entry):
+    labels = {"match_label": "T", "match_label_score": 0.5, "match_label_type": "own", "match_label_type_score": 0.5}
+    data = anndata.AnnData(obs=pd.DataFrame(labels | EARLIER_COLUMNS, index=["b"]), uns=dict(entry))
+    expected = data.obs.copy()
+    with pytest.raises(InputError, match=r"\['match_label_type'\].*rename them"):
+        fedmatch.annotate(data, result_path)
+    assert data.obs.equals(expected)
+    result = create_result(["b"])
+    result.obs["match_label_type"], result.obs["match_label_type_score"] = pd.Categorical(["B"]), 1.0
+    result.write_h5ad(tmp_path / "labels.h5ad")
+    fedmatch.annotate(data, tmp_path / "labels.h5ad")
+    assert data.obs["match_label_type"].tolist() == ["B"]
+
+
+@pytest.mark.parametrize("matrices", [{}, {"X_atlas": np.ones((1, 2))}], ids=["labels", "labels and embedding"])
+def test_own_atlas_label_is_refused_before_any_field_is_added(tmp_path, matrices):
     result = create_result(["a", "b"])
     result.obs["atlas_label"], result.uns["atlas"] = pd.Categorical(["T", "B"]), {"researcher": "analyst"}
     result.write_h5ad(tmp_path / "result.h5ad")
     data = anndata.AnnData(obs=pd.DataFrame({"atlas_label": ["own"], "atlas_label_score": [0.5]}, index=["b"]))
+    data.obsm.update(matrices)
     with pytest.raises(InputError, match=r"obs\['atlas_label'\]"):
         fedmatch.annotate(data, tmp_path / "result.h5ad")
     assert data.obs.to_dict("list") == {"atlas_label": ["own"], "atlas_label_score": [0.5]}

@@ -1,7 +1,7 @@
 """Copies a result into the user's own AnnData."""
 
 import warnings
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any, Protocol
 
 import anndata
@@ -72,7 +72,8 @@ def _fill_labels(labels: pd.Categorical, missing_label: str) -> pd.Categorical:
 def _find_earlier_columns(data: anndata.AnnData, key: str) -> list[str] | None:
     """Return the columns of the result that `data` has under `key`, or None if it has no such result.
 
-    An export has no list of the columns in `uns`, and a concatenation has no entry at all.
+    An export has no list of the columns in `uns`, and a concatenation has no entry at all. The columns of a run
+    identify it even then, but those of an atlas have the usual names of a mapping to any reference.
     """
     entry, names = data.uns.get(key, {}), set(map(str, data.obs))
     is_identified = any(name in entry for name in _IDENTIFYING_KEYS)
@@ -83,7 +84,20 @@ def _find_earlier_columns(data: anndata.AnnData, key: str) -> list[str] | None:
         labels = [name for name in names if name.startswith(f"{key}_label_") and f"{name}_score" in names]
         optional_columns = (f"{key}_{suffix}" for suffix in _OPTIONAL_SUFFIXES)
         return [*run_columns, *optional_columns, *labels, *(f"{name}_score" for name in labels)]
-    return atlas_columns if is_identified or (names.issuperset(atlas_columns) and f"X_{key}" in data.obsm) else None
+    return atlas_columns if is_identified else None
+
+
+def _find_ambiguous_labels(data: anndata.AnnData, key: str) -> list[str]:
+    """Return the label columns that only their names attribute to an earlier result, and that repeat no other."""
+    if "columns" in data.uns.get(key, {}):
+        return []
+    default, columns = f"{key}_label", _find_earlier_columns(data, key) or []
+
+    def is_copy(name: str, original: str) -> bool:
+        return original in data.obs and bool(data.obs[name].astype(object).equals(data.obs[original].astype(object)))
+
+    labels = (name for name in sorted(columns) if name.startswith(f"{default}_") and f"{name}_score" in columns)
+    return [name for name in labels if not (is_copy(name, default) and is_copy(f"{name}_score", f"{default}_score"))]
 
 
 def list_suffixes(result: anndata.AnnData, prefix: str = "match") -> list[str]:
@@ -102,8 +116,18 @@ def check_fields_are_free(data: anndata.AnnData, key: str, suffixes: Iterable[st
         taken.append(f"uns[{key!r}]")
     if taken:
         raise InputError(
-            f"the result would replace {', '.join(taken)} of {name}, which no earlier result has added; rename or "
-            "delete that, or pass another key_added to annotate"
+            f"the result would replace {', '.join(taken)} of {name}, which uns[{key!r}] does not record as an earlier "
+            "result; rename or delete that, or pass another key_added to annotate"
+        )
+
+
+def check_result_fits(data: anndata.AnnData, key: str, suffixes: Collection[str], name: str = "data") -> None:
+    """Like `check_fields_are_free`, with all `suffixes` of a result, so that the columns to delete are known too."""
+    check_fields_are_free(data, key, suffixes, name)
+    if labels := [item for item in _find_ambiguous_labels(data, key) if item.removeprefix(f"{key}_") not in suffixes]:
+        raise InputError(
+            f"{name}.uns[{key!r}] does not record whether an earlier result added the columns {labels} and their "
+            "scores, which the new result lacks; rename them if they are your own, and otherwise delete them"
         )
 
 
@@ -116,7 +140,7 @@ def copy_fields(
 ) -> None:
     """Replace the fields under `key` in `data` by those with `prefix` of `result`, which has the same cells in order.
 
-    It requires `check_fields_are_free`. `data` can share memory with `result` afterwards.
+    It requires `check_result_fits`. `data` can share memory with `result` afterwards.
     With `missing_label`, the label columns have that value instead of NaN, and no category without a cell.
     """
     key, columns = key or prefix, dict[str, Any]()
