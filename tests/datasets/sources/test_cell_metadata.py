@@ -11,8 +11,10 @@ from tests.datasets.sources.reading import open_files, read_contents
 from tests.datasets.sources.writing import (
     CELL_COUNT,
     MARKERS,
+    create_anndata,
     draw_columns,
     draw_intensities,
+    write_h5ad,
     write_matrix_market,
     write_table,
 )
@@ -200,3 +202,54 @@ def test_round_ids_that_r_writes_with_an_exponent_are_joined(tmp_path):
     keys = [{100_000: "1e+05", 12_000_000: "1.2e+07"}.get(number, str(number)) for number in 100_000 * IDS]
     metadata = pd.DataFrame({"donor": DONORS}, pd.Index(keys, name="CellID"))
     assert read_donors(tmp_path, {"CellID": 100_000 * IDS}, metadata) == DONORS
+
+
+@pytest.mark.parametrize("location", ["table", "obs", "obsm"])
+@pytest.mark.parametrize("has_centroids", [False, True])
+def test_only_columns_of_the_same_names_replace_coordinates(tmp_path, location, has_centroids):
+    centroids = pd.DataFrame({"X_centroid": IDS + 0.5, "Y_centroid": IDS + 1.5})
+    if location == "table":
+        path = write_table(tmp_path, draw_intensities(MARKERS), centroids)
+    else:
+        cells = create_anndata(draw_intensities(MARKERS))
+        cells.obs_names = centroids.index.astype(str)
+        if location == "obs":
+            cells.obs[list(centroids)] = centroids.to_numpy()
+        else:
+            cells.obsm["spatial"] = centroids.to_numpy()
+        path = write_h5ad(tmp_path, cells)
+    metadata = pd.DataFrame({"x": -IDS / 8, "y": IDS / 8})
+    (metadata.join(centroids + 500) if has_centroids else metadata).to_csv(tmp_path / "metadata.csv")
+    expected = centroids + 500 * (has_centroids and location != "obsm")
+    assert read_contents(path, cell_metadata=str(tmp_path / "metadata.csv"))["coordinates"] == expected.values.tolist()
+
+
+@pytest.mark.parametrize("header", ["CellID", "cell_id"])
+def test_table_with_gaps_in_the_id_column_joins_consecutive_ids(tmp_path, header):
+    metadata = pd.DataFrame({"donor": DONORS}, pd.Index(IDS, name=header))[IDS % 10 != 3]
+    donors = read_donors(tmp_path, {"CellID": IDS}, metadata[::-1], exclusions=(Exclusion("donor", ("NA",)),))
+    assert donors == metadata["donor"].tolist()
+
+
+@pytest.mark.parametrize(
+    ("source_ids", "header", "keys"),
+    [
+        (IDS, "CellID", IDS[:-5]),
+        (IDS - 1, "CellID", IDS[:-5]),
+        (IDS, "CellID", IDS[::2] - 1),
+        (IDS, "CellID", 2 * IDS),
+        (IDS, "event", IDS[::2]),
+    ],
+    ids=["renumbered", "renumbered from 1", "from 0", "source renumbered", "other column"],
+)
+def test_filtered_table_that_may_have_other_numbers_is_refused(tmp_path, source_ids, header, keys):
+    metadata = pd.DataFrame({"donor": "P1"}, pd.Index(keys, name=header))
+    with pytest.raises(InputError, match="denote other cells"):
+        read_donors(tmp_path, {"CellID": source_ids}, metadata, exclusions=(Exclusion("donor", ("NA",)),))
+
+
+@pytest.mark.parametrize(("header", "offset"), [("CELLID", 1000.5), (None, 1000.5), ("CELLID", 1000)])
+def test_measurement_that_equals_a_cell_name_is_no_key(tmp_path, header, offset):
+    metadata = pd.DataFrame({"donor": DONORS, "Y_centroid": IDS + offset}, pd.Index(IDS, name=header))
+    metadata.iloc[100, 1] = 12
+    assert read_donors(tmp_path, {"CellID": IDS}, metadata) == DONORS

@@ -3,6 +3,7 @@
 import numpy as np
 import pandas as pd
 import pytest
+from scipy.sparse import csr_matrix
 
 from fedmatch.datasets.inspection import inspect_source
 from fedmatch.datasets.sources.anndata_objects import write_input
@@ -47,6 +48,8 @@ LAYER_CASES = {
         {"raw": SMALL, "log": np.log1p(SMALL).astype(np.float32)},
         "scaled",
     ),
+    "further transformation": (LOGARITHMS, {"raw": INTENSITIES, "arcsinh": np.arcsinh(INTENSITIES / 5)}, "log"),
+    "layer of strings": (LOGARITHMS, {"calls": np.where(SMALL > 1, "high", "low").astype(object)}, "log"),
     "scaled copy": (LOGARITHMS, {"scaled": standardize_columns(LOGARITHMS).clip(max=2)}, "log"),
 }
 
@@ -55,6 +58,44 @@ LAYER_CASES = {
 def test_log1p_record_applies_only_if_it_cannot_describe_a_layer_alone(tmp_path, case):
     values, layers, expected_scale = LAYER_CASES[case]
     cells = create_cells(values, **layers)
+    write_input(cells, tmp_path / "object.h5ad", None)
+    assert read_scale([write_h5ad(tmp_path, cells)]) == read_scale([tmp_path / "object.h5ad"]) == expected_scale
+
+
+AREAS = np.log1p(INTENSITIES[:, :2] + 3)
+
+
+@pytest.mark.parametrize(
+    ("key", "element", "expected_scale"),
+    [
+        ("morphology", AREAS, "ambiguous"),
+        ("morphology", csr_matrix(AREAS), "ambiguous"),
+        ("morphology", pd.DataFrame(AREAS, columns=["area", "length"]), "ambiguous"),
+        ("morphology", 100 * np.expm1(AREAS), "log"),
+        ("X_umap", AREAS, "log"),
+        ("X_scvi", standardize_columns(AREAS), "log"),
+        ("probabilities", AREAS / AREAS.sum(axis=1, keepdims=True), "log"),
+        ("calls", pd.DataFrame({"call": np.where(AREAS[:, 0] > 3, "high", "low")}), "log"),
+    ],
+)
+def test_log1p_record_applies_only_if_it_cannot_describe_obsm_alone(tmp_path, key, element, expected_scale):
+    cells = create_cells(LOGARITHMS)
+    cells.obsm[key] = element.set_axis(cells.obs_names) if isinstance(element, pd.DataFrame) else element
+    write_input(cells, tmp_path / "object.h5ad", None)
+    assert read_scale([write_h5ad(tmp_path, cells)]) == read_scale([tmp_path / "object.h5ad"]) == expected_scale
+
+
+@pytest.mark.parametrize("correction", ["regress_out", "combat"])
+@pytest.mark.parametrize(("values", "expected_scale"), [(np.log1p(SMALL), "scaled"), (SMALL, "ambiguous")])
+def test_log1p_record_applies_to_a_corrected_copy_of_the_layer(tmp_path, correction, values, expected_scale):
+    annotations = pd.DataFrame({"total": INTENSITIES.sum(axis=1), "batch": np.resize(list("abc"), len(values))})
+    if correction == "regress_out":
+        design = np.column_stack([np.ones(len(values)), annotations["total"]])
+        values = values - design @ np.linalg.lstsq(design, values, rcond=None)[0]
+    else:
+        values = pd.DataFrame(values).groupby(annotations["batch"]).transform(lambda x: (x - x.mean()) / x.std()).values
+    cells = create_cells(standardize_columns(values).clip(max=4), log=np.log1p(SMALL).astype(np.float32))
+    cells.obs = annotations.set_axis(cells.obs_names)
     write_input(cells, tmp_path / "object.h5ad", None)
     assert read_scale([write_h5ad(tmp_path, cells)]) == read_scale([tmp_path / "object.h5ad"]) == expected_scale
 

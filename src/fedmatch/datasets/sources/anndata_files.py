@@ -37,8 +37,16 @@ from fedmatch.datasets.sources.feature_types import (
     is_type_column,
     merge_types,
 )
-from fedmatch.datasets.sources.matrices import CsrMatrix, DenseMatrix, Matrix, densify, sample_blocks, transpose_matrix
-from fedmatch.datasets.sources.scale import may_own_log_metadata
+from fedmatch.datasets.sources.log_records import is_log_record_of, is_measurement_key
+from fedmatch.datasets.sources.matrices import (
+    CsrMatrix,
+    DenseMatrix,
+    Matrix,
+    densify,
+    list_sample_ranges,
+    sample_blocks,
+    transpose_matrix,
+)
 from fedmatch.datasets.sources.spatial_shapes import read_shape_centroids
 from fedmatch.datasets.sources.vocabulary import find_coordinate_columns
 from fedmatch.datasets.sources.zarr_chunks import check_chunks
@@ -210,6 +218,10 @@ def _get_shape(element: Any) -> tuple[int, ...]:
     )
 
 
+def _is_numeric_matrix(element: Any) -> bool:
+    return "indptr" in element if _is_group(element) else element.ndim == 2 and element.dtype.kind in "iuf"
+
+
 class AnnDataFile(MatrixFile):
     format_name = "h5ad"
     _missing_names: Collection[str] = MISSING_VALUES
@@ -249,16 +261,32 @@ class AnnDataFile(MatrixFile):
         return self._root[self._table_key] if self._table_key else self._root
 
     def has_log_metadata(self) -> bool:
-        """scanpy writes the same uns["log1p"] for X and for any layer."""
         if self._matrix_key != "X" or "log1p" not in self._list_elements("uns"):
             return False
         block_size = max(1, min(_MAX_COMPARED_BLOCK_SIZE, _COMPARED_BLOCK_ENTRIES // len(self.columns)))
+        ranges = list_sample_ranges(self._matrix.row_count, block_size)
 
-        def sample_rows(matrix: Matrix) -> Array:
+        def sample_matrix(matrix: Matrix) -> Array:
             return np.concatenate(list(map(densify, sample_blocks(matrix, block_size))))
 
-        layers = (self._open_element(f"layers/{name}", np.float32) for name in self._list_elements("layers"))
-        return not any(may_own_log_metadata(sample_rows(layer), sample_rows(self._matrix)) for layer in layers)
+        def sample_frame(frame: Frame) -> list[pd.Series]:
+            columns = (frame.read_column(name)[np.concatenate(ranges)] for name in frame.names)
+            return [pd.Series(_normalize_numbers(x) if _is_numeric(x) else x) for x in columns if x.ndim == 1]
+
+        def sample_obsm() -> Iterator[Array]:
+            for name in filter(is_measurement_key, self._list_elements("obsm")):
+                if _is_numeric_matrix(element := self._group[key := f"obsm/{name}"]):
+                    yield sample_matrix(self._open_array(key, np.float32))
+                elif element.attrs.get("encoding-type") == "dataframe":
+                    columns = sample_frame(self._open_frame(key))
+                    if columns and all(item.dtype.kind in "iuf" for item in columns):
+                        yield np.column_stack([item.to_numpy(float, na_value=0) for item in columns])
+
+        keys = (f"layers/{name}" for name in self._list_elements("layers"))
+        layers = (self._open_element(key, np.float32) for key in keys if _is_numeric_matrix(self._group[key]))
+        return is_log_record_of(
+            sample_matrix(self._matrix), map(sample_matrix, layers), sample_obsm(), partial(sample_frame, self._obs)
+        )
 
     def _check_chunks(self) -> None:
         element = self._group[self._matrix_key]
@@ -485,6 +513,11 @@ class AnnDataFile(MatrixFile):
         shape, expected_shape = _get_shape(element), (self._obs.count_rows(), len(self.columns))
         if shape != expected_shape:
             raise InputError(f"the matrix has shape {shape}, but obs and var describe {expected_shape}")
+        return self._open_array(key, dtype)
+
+    def _open_array(self, key: str, dtype: type[np.floating]) -> Matrix:
+        element = self._group[key]
+        shape = _get_shape(element)
 
         def open_element(*names: str) -> Any:
             return self._group["/".join([key, *names])]
@@ -561,6 +594,7 @@ class AnnDataFile(MatrixFile):
         if not axes or any(values.dtype.kind not in "iuf" for axis in columns for values in axis):
             return None
         self.details["coordinates"] = list_names(name for axis in axes for name in axis)
+        self.coordinate_names = axes
         return combine_coordinates(columns)
 
     def _read_object_coordinates(self, group: Any, obs: Frame) -> Array | None:

@@ -11,10 +11,12 @@ import h5py
 import numpy as np
 import pandas as pd
 from anndata.io import write_elem
+from scipy.sparse import issparse
 
 from fedmatch.datasets.sources.anndata_files import is_input_key
 from fedmatch.datasets.sources.cell_file import number_duplicates
 from fedmatch.datasets.sources.columns import are_markers
+from fedmatch.datasets.sources.log_records import is_measurement_key
 from fedmatch.errors import InputError, is_transient_error
 from fedmatch.storage.hdf5 import write_hdf5_file
 
@@ -57,6 +59,12 @@ def _convert_element(value: Any) -> Any:
     return value
 
 
+def _is_numeric_table(value: Any) -> bool:
+    if isinstance(value, pd.DataFrame):
+        return all(dtype.kind in "iuf" for dtype in value.dtypes)
+    return (isinstance(value, np.ndarray) or issparse(value)) and value.ndim == 2 and value.dtype.kind in "iuf"
+
+
 def _write_element(parent: h5py.Group, key: str, value: Any) -> None:
     if isinstance(node := getattr(value, "group", value), h5py.HLObject):
         parent.copy(node, key)  # `write_elem` would load a backed matrix into memory.
@@ -97,6 +105,7 @@ def _write_elements(data: anndata.AnnData, layer: str | None, file: h5py.File) -
         key: value
         for key, value in data.obsm.items()
         if is_input_key(key)
+        or ("log1p" in data.uns and is_measurement_key(key) and _is_numeric_table(value))
         or layer in (key, f"obsm/{key}")
         or are_markers(list(map(str, getattr(value, "columns", ()))))
     }

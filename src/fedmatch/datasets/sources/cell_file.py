@@ -109,6 +109,8 @@ class CellFile(ABC):
     columns: list[Column]
     annotation_names: tuple[str, ...] = ()
     """The annotations that the format keeps apart from `columns`."""
+    coordinate_names: Sequence[Sequence[str]] = ()
+    """For x and for y, the named columns that `read_coordinates` has used, if any."""
 
     def __init__(self, path: Path, context: ReadContext) -> None:
         self.path, self.context = path, context

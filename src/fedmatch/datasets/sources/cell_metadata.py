@@ -4,7 +4,7 @@ A position denotes another cell once a row has been deleted, or if it counts fro
 side, join only if both sides have the same ones.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -17,7 +17,7 @@ from fedmatch.datasets.sources.annotations import encode_text
 from fedmatch.datasets.sources.cell_file import combine_coordinates, list_names, number_duplicates
 from fedmatch.datasets.sources.cell_tables import CellTable
 from fedmatch.datasets.sources.row_numbers import ROW_NUMBER_HEADER, are_row_numbers
-from fedmatch.datasets.sources.vocabulary import find_coordinate_columns, find_id_columns
+from fedmatch.datasets.sources.vocabulary import find_coordinate_columns, find_id_columns, is_cell_id_name, split_words
 from fedmatch.errors import InputError
 
 _PROBE_NAME_COUNT = 64
@@ -29,8 +29,8 @@ class CellNames(NamedTuple):
     values: pa.Array
     id_columns: tuple[str, ...]
     """The source's columns whose values, joined by underscores, are the names. Empty if there are no such columns."""
-    positional_prefixes: tuple[str, ...]
-    """The names with one of these prefixes depend on their rows' positions."""
+    positional_prefixes: Mapping[str, str]
+    """The names with one of these prefixes equal their rows' positions. The values are their id columns, or empty."""
 
 
 class Key(NamedTuple):
@@ -119,19 +119,41 @@ class CellMetadata:
             )
         return self._compare_keys(keys or shifted)
 
+    def _is_measurement(self, key: Key, best: Key) -> bool:
+        """Whether `key` has numbers that equal cell names by chance: among fractions, or beside declared ids."""
+        index = key.indices[-1]
+        if self._table.columns[index].content != "numbers" or index in find_id_columns(self._headers):
+            return False
+        if pc.any(pc.match_substring_regex(key.values, r"\d[.,]\d")).as_py():
+            return True
+        return is_cell_id_name(self._headers[best.indices[-1]]) and key.rows.null_count > best.rows.null_count
+
     def _compare_keys(self, keys: Sequence[Key]) -> Key:
         """Return the one of `keys` that names the most cells, unless another contradicts it."""
         best = min(keys, key=lambda key: key.rows.null_count)
         if best.has_matches and (name := best.find_repeated_name()) is not None:
             raise InputError(f"it has several rows for the cell {name!r}")
         unique = [key for key in keys if key is best or (key.has_matches and key.find_repeated_name() is None)]
+        unique = [key for key in unique if key is best or not self._is_measurement(key, best)]
         if any(pc.any(pc.not_equal(key.rows, best.rows)).as_py() for key in unique):
             columns = list_names(self._headers[index] for key in unique for index in key.indices)
-            raise InputError(f"its columns {columns} list cell names in different rows; keep only the right one")
+            raise InputError(
+                f"its columns {columns} list cell names in different rows; name the right one cell_id, and delete any "
+                "other column of ids"
+            )
         return best
 
+    def _has_filtered_ids(self, prefix: str) -> bool:
+        """Whether the key is the source's own id column with gaps, which shows that it was not numbered again."""
+        id_column, header = self._cell_names.positional_prefixes[prefix], self._headers[self._key.indices[-1]]
+        if ROW_NUMBER_HEADER.fullmatch(id_column) or "".join(split_words(id_column)) != "".join(split_words(header)):
+            return False
+        names = self._cell_names.values.filter(self._key.rows.is_valid())
+        ids = pc.utf8_slice_codeunits(names.filter(pc.starts_with(names, prefix)), len(prefix))
+        return not are_row_numbers(ids)
+
     def check_names(self) -> None:
-        """Raise InputError unless the table has some name of the source, and exactly its positional ones."""
+        """Raise InputError unless the table has some name of the source, and no positional one can differ."""
         if not self._key.has_matches:
             self.check_complete(None)
         if not self._cell_names.positional_prefixes:
@@ -144,13 +166,14 @@ class CellMetadata:
         }
         for difference, names in differences.items():
             for prefix in self._cell_names.positional_prefixes if len(names) else ():
-                if examples := names.filter(pc.starts_with(names, prefix))[:1].to_pylist():
+                examples = names.filter(pc.starts_with(names, prefix))[:1].to_pylist()
+                if examples and not (difference == "no row" and self._has_filtered_ids(prefix)):
                     raise InputError(
                         f"it has {difference} for {examples[0]!r}, but the source's cell names are row numbers or "
                         "numbered repetitions, which denote other cells after a deletion of rows or a count from "
                         f"another start. List exactly the source's {len(self._cell_names.values):,} cells, from "
                         f"{self._cell_names.values[0].as_py()!r} on and with empty fields for unannotated ones, or "
-                        "give both files a column of unique ids"
+                        "give both files a column of unique ids that are not row numbers"
                     )
 
     def check_complete(self, rows: Array | None) -> None:
@@ -176,9 +199,15 @@ class CellMetadata:
         return find_coordinate_columns([name * flag for name, flag in zip(self._headers, is_numeric, strict=True)])
 
     def read_coordinates(self) -> Array | None:
+        return self._read_axes(self._find_coordinate_columns())
+
+    def read_named_coordinates(self, names: Sequence[Sequence[str]]) -> Array | None:
+        """Return the coordinates in the columns `names` of x and of y, or None unless the table has them all."""
+        if not all(name in self.columns for axis in names for name in axis):
+            return None
+        return self._read_axes([[self.columns[name] for name in axis] for axis in names])
+
+    def _read_axes(self, indices: Sequence[Sequence[int]]) -> Array | None:
         """Only the cells' rows must hold numbers. Some portals write the columns' types in the first row."""
-        axes = [
-            [self._table.parse_numbers(index, self._read_text(index)) for index in axis]
-            for axis in self._find_coordinate_columns()
-        ]
+        axes = [[self._table.parse_numbers(index, self._read_text(index)) for index in axis] for axis in indices]
         return None if not axes or np.isnan(coordinates := combine_coordinates(axes)).all() else coordinates

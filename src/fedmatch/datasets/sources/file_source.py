@@ -146,6 +146,11 @@ class Part(NamedTuple):
         assignments = (self.header.assignments[index] for index in self.header_indices.tolist())
         return {index: assignment for index, assignment in enumerate(assignments) if assignment.role == role}
 
+    def get_coordinate_names(self) -> tuple[tuple[str, ...], ...]:
+        """Return the columns of x and of y, once the coordinates have been read. An array has none."""
+        axes = [[self.file.columns[index].name for index in self.find_columns(axis)] for axis in AXES]
+        return tuple(map(tuple, axes if all(axes) else self.file.coordinate_names))
+
 
 class FileSource(CellSource):
     _header_type = Header
@@ -168,7 +173,7 @@ class FileSource(CellSource):
         self._metadata: CellMetadata | None = None
         self._id_columns: tuple[str, ...] = ()
         """The columns of which the ids of the last file that was read consist."""
-        self._positional_prefixes: list[str] = []
+        self._positional_prefixes: dict[str, str] = {}
         try:
             self._arrays = arrays = TemporaryArrays(self.resources.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
             pool = self.resources.enter_context(closing(Hdf5Pool()))
@@ -379,7 +384,7 @@ class FileSource(CellSource):
             if not isinstance(table, CellTable):
                 raise InputError("the cell metadata must be a CSV, TSV or Parquet table")
             id_columns = self._id_columns if len(self._parts) == 1 else ()
-            self._metadata = self._metadata_type(table, CellNames(names, id_columns, tuple(self._positional_prefixes)))
+            self._metadata = self._metadata_type(table, CellNames(names, id_columns, self._positional_prefixes))
             self._metadata.check_names()
         self._details["cell metadata key"] = self._metadata.key_description
         self.column_names = tuple(dict.fromkeys([*self.column_names, *self._metadata.columns]))
@@ -566,7 +571,8 @@ class FileSource(CellSource):
             yield pa.array(part.file.get_row_numbers(row_count)).cast(pa.string())
         if are_positional:
             self.has_positional_names = True
-            self._positional_prefixes.append(f"{part.sample.name}_" if len(self._parts) > 1 else "")
+            prefix = f"{part.sample.name}_" if len(self._parts) > 1 else ""
+            self._positional_prefixes[prefix] = "" if id_index is None else part.file.columns[id_index].name
 
     @cached_property
     def _names(self) -> TemporaryText:
@@ -589,7 +595,7 @@ class FileSource(CellSource):
         if unique_names is not names:
             self._details["duplicate cell names"] = "made unique with the suffixes -1, -2, ..."
             self._warnings.append("several cells have the same name, so the repetitions get the suffixes -1, -2, ...")
-            self.has_positional_names, self._positional_prefixes = True, [""]
+            self.has_positional_names, self._positional_prefixes = True, {"": ""}
         return unique_names
 
     def iterate_cell_names(self) -> Iterator[pa.Array]:
@@ -691,8 +697,19 @@ class FileSource(CellSource):
         return coordinates
 
     def _read_all_coordinates(self) -> Array | None:
-        coordinates = self._read_metadata_coordinates()
-        return self._read_file_coordinates() if coordinates is None else coordinates
+        """The metadata replace only coordinates of the same names, because their x and y may be a plot's axes."""
+        coordinates = self._read_file_coordinates()
+        if coordinates is None or self._metadata is None:
+            return self._read_metadata_coordinates() if coordinates is None else coordinates
+        part_names = [part.get_coordinate_names() for part in self._parts]
+        for names in dict.fromkeys(part_names):
+            with _report_errors(self._metadata.path):
+                replacement = self._metadata.read_named_coordinates(names)
+            if replacement is not None:
+                is_replaced = np.repeat([item == names for item in part_names], [m.row_count for m in self._matrices])
+                coordinates = np.where(is_replaced[:, None], replacement, coordinates)
+                self._details["coordinates"] = "those of the cell metadata"
+        return coordinates
 
     def read_coordinates(self) -> Array | None:
         coordinates = self._read_all_coordinates()

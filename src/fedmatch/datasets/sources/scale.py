@@ -4,7 +4,7 @@ A scale follows from metadata, from a range that only one scale can have, or fro
 the values only suggests a scale, or refuses one.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from functools import cached_property
 
 import numpy as np
@@ -28,9 +28,6 @@ _MIN_LARGE_COLUMN_COUNT = 10
 _MIN_COMMON_SHARE = 0.1
 _MAX_SCALED_DEVIATION = 3
 """Above the standard deviation of any common z-scored feature in a sample, or in a subset of the cells."""
-_MAX_AFFINE_ERROR = 1e-5
-"""Of 1 minus a correlation. It allows for values that were rounded to float16."""
-_USUAL_TOTALS = 1e2, 1e3, 1e4, 1e6
 _MAX_CHANNEL_VALUE = 4096
 _MAX_LOG_TAIL = 0.23
 """The tails of public and simulated linear panels were at least 0.32, and most of their logarithms at most 0.21."""
@@ -238,36 +235,10 @@ def _prove_scale(cells: _Cells, has_log_metadata: Callable[[], bool] = bool) -> 
     return scale
 
 
-def _are_affine(first: Array, second: Array) -> bool:
-    """Whether each column of `second` is a linear function of that of `first`, except where either was clipped."""
-    is_inner = np.ones(first.shape, bool)
-    for values in (first, second):
-        is_inner &= (values > values.min(axis=0)) & (values < values.max(axis=0))
-    counts = is_inner.sum(axis=0)
-    x, y = (is_inner * (values - (values * is_inner).sum(axis=0) / np.maximum(counts, 1)) for values in (first, second))
-    norms = np.sqrt((x * x).sum(axis=0) * (y * y).sum(axis=0))
-    is_tested = (counts > 2) & (norms > 0)
-    return bool(is_tested.any() and ((x * y).sum(axis=0) >= (1 - _MAX_AFFINE_ERROR) * norms)[is_tested].all())
-
-
-def _generate_transformations(layer: Array) -> Iterator[Array]:
-    """Yield `layer`, its logarithm, and that after `normalize_total`, whose default total a sample only estimates."""
-    yield layer
-    if layer.min() > -1:
-        yield np.log1p(layer)
-    if layer.min() >= 0:
-        totals = layer.sum(axis=1, keepdims=True)
-        for total in (*_USUAL_TOTALS, *np.median(totals[totals > 0]) * np.geomspace(0.8, 1.25, 45)):
-            yield np.log1p(layer * (total / np.where(totals > 0, totals, 1)))
-
-
-def may_own_log_metadata(layer: Array, values: Array) -> bool:
-    """Whether a record of a logarithm may describe `layer` and not `values`. Both have the same cells and features."""
-    layer, values = (np.nan_to_num(matrix.astype(float), posinf=0, neginf=0) for matrix in (layer, values))
-    cells = _Cells(_convert_block(layer), "protein")
-    if len(cells.values) == 0 or cells.is_counts.all() or cells.exceed_logarithms():
-        return False
-    return not any(_are_affine(candidate, values) for candidate in _generate_transformations(layer))
+def has_log_range(values: Array) -> bool:
+    """Whether `values` are neither counts nor too large for logarithms."""
+    cells = _Cells(_convert_block(values), "protein")
+    return not (len(cells.values) == 0 or cells.is_counts.all() or cells.exceed_logarithms())
 
 
 def _convert_block(block: Array | csr_array) -> csr_array:
