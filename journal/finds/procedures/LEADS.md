@@ -1,11 +1,13 @@
 # Procedures: coverage and leads
 
 All results are for commit a825704d, with 0.5.0 as the earlier release. Each script's control passed. Each showed its fault at least
-twice, counting its variants, except `misspelt_table_expires_runs.py`, which ran once.
+twice, counting its variants, except `misspelt_table_expires_runs.py`, which ran once. At 87849685 those five pass, and only
+`own_files_pass_for_former_directory.py` fails.
 
 ## What held
 
 - **`make rolling-upgrade`:** 97 of 129 runs succeeded, the others say to submit them again, and 51 earlier exports are unchanged.
+  It also passed at 87849685.
 - **`check_upgrade.py`,** twice: the upgrade of three servers, a shard and two sites, backups over those of 0.5.0, and the way back
   of every node. The exports were equal, and a new run released genes after each.
 - **Backups of 0.5.0,** restored by this release with the old mirror, with another one and without one, and a replaced machine. A site
@@ -16,12 +18,9 @@ twice, counting its variants, except `misspelt_table_expires_runs.py`, which ran
 - **Lists** of 14 runs on three and on five servers, in eight states of an upgrade and of absent nodes: 13 queries each, by two
   researchers, mostly with clients of both releases. Runs were missing only while a site and a server were both absent, with a warning.
 
-## Texts to correct
+## Minor
 
-- An export of genes from 0.5.0 says "request them again". That is refused with 6; it takes a new preparation and a new run.
-- "To go back" does not say that the runs since the upgrade are lost. `check` then fails for them.
-- The changelog of 0.6.0 has no upgrade steps, although `check` fails for each dataset with the donor floor of 0.5.0.
-- `upgrading.md` does not mention workers. `check` passes a worker of 0.5.0, which the upgraded site does not use.
+- `check` passes a worker of 0.5.0, which the upgraded site does not use.
 
 ## Changed tests
 
