@@ -414,10 +414,11 @@ class Client:
             warnings.warn(f"the datasets of site {site} are omitted: {reason}", stacklevel=2)
         return {key: info for key, info in collect_datasets(overviews).items() if key.partition("/")[0] not in reasons}
 
-    def _list_all_datasets(self) -> dict[str, DatasetInfo]:
-        """An atlas that is planned from a partial list would lose the datasets of the omitted sites."""
-        if reasons := list_unknown_catalogs(overviews := _update_sites(self._servers.read_catalogs())):
-            raise UnavailableError("; ".join(reasons.values()))
+    def _list_all_datasets(self, is_needed: Callable[[str], bool] = lambda _: True) -> dict[str, DatasetInfo]:
+        """An atlas that is planned from a partial list would lose the datasets of an omitted site that `is_needed`."""
+        reasons = list_unknown_catalogs(overviews := self.get_overviews())
+        if sites := list(filter(is_needed, reasons)):
+            raise UnavailableError("; ".join(reasons[site] for site in sites))
         return collect_datasets(overviews)
 
     def describe_methods(self, run_id: str) -> str:

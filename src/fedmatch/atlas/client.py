@@ -7,6 +7,7 @@ import warnings
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -94,7 +95,7 @@ def _create_conflict_error(name: str) -> UnavailableError:
 
 
 class AtlasClient:
-    def __init__(self, directory: Path, pool: ServerPool, list_datasets: Callable[[], plan.Datasets]) -> None:
+    def __init__(self, directory: Path, pool: ServerPool, list_datasets: Callable[..., plan.Datasets]) -> None:
         self._directory, self._list_datasets = directory, list_datasets
         self._researcher = read_identity(directory).name
         self._servers = AtlasServers(pool, self._researcher)
@@ -140,7 +141,7 @@ class AtlasClient:
                     )
                 with _explain_failure("submission", name):
                     return self._confirm_version(current, has_runs=True)
-            visible = self._list_datasets()
+            visible = self._list_datasets(partial(plan.may_select_site, settings, (), ()))
             plan.check_choices(settings.selection, visible, "the datasets that are visible to this researcher")
             datasets = plan.select_datasets(settings, visible)
             _check_named_sites(settings, None, datasets)
@@ -167,8 +168,9 @@ class AtlasClient:
     ) -> AtlasStatus:
         """`changes` replaces fields of the settings, but adds to `site_label_columns`."""
         for _ in range(_MAX_ATTEMPT_COUNT):
-            (_, version, status, _), visible = self._read_atlas(name), self._list_datasets()
+            _, version, status, _ = self._read_atlas(name)
             header, pairs = version.record.header, version.report.pairs
+            visible = self._list_datasets(partial(plan.may_select_site, header.settings, added, dropped))
             dropped_pairs = [pairs[_expand_run_id(name, prefix, pairs)] for prefix in dropped_run_ids]
             dropped_pairs += [r.pair for r in status.runs if drop_failed_runs and r.state in ("failed", "refused")]
             settings = _change_selection(header, visible, added, dropped, dropped_pairs)

@@ -48,6 +48,12 @@ def check_choices(choices: Iterable[str], datasets: Collection[str], description
             raise InputError(f"{choice!r} is not among {description}: {', '.join(sorted(datasets)) or 'none'}")
 
 
+def may_select_site(settings: AtlasSettings, added: Iterable[str], dropped: Iterable[str], site: str) -> bool:
+    """Return whether a dataset of `site` can belong to the version with `settings` after these changes."""
+    is_selected = not settings.selection or site in map(get_site, settings.selection)
+    return site in map(get_site, added) or (is_selected and site not in (*settings.dropped_datasets, *dropped))
+
+
 def select_datasets(settings: AtlasSettings, visible: Datasets, earlier: Iterable[str] = ()) -> Datasets:
     """Return the datasets of a new version. None of the `earlier` version's may vanish without being dropped."""
     for dataset in earlier:

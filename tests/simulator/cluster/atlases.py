@@ -115,7 +115,7 @@ def _align_summaries(message):
     return messages.Aligned({n: create_alignment(sum(n in pair for pair in message.pairs)) for n in message.summaries})
 
 
-def _list_datasets(_client):
+def _list_datasets(*_):
     spec = create_spec(0)
     sides = {name: name.partition("-")[0] for name in SITES}
     return {

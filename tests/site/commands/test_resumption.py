@@ -143,3 +143,11 @@ def test_kill_during_the_copy_to_the_mirror_keeps_the_finished_dataset(steward, 
     assert stages & {"Importing", "Projecting", "Writing"} == ({"Projecting", "Writing"} if is_damaged else set())
     steward.assert_stored_cells(CELLS)
     assert not list_kept_directories(steward)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the installation has moved the checkpoints away")
+def test_kill_between_the_installation_and_the_registration_keeps_the_finished_dataset(steward, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr("fedmatch.site.commands.prepare.write_registration", lambda *_: sys.exit())
+        prepare_source(steward, path := steward.write_source(CELLS))
+    assert "Projecting" not in prepare_source(steward, path)[1]
