@@ -308,7 +308,8 @@ def submit_without_confirmation(page, url, client):
         raise UnavailableError("the submission is not confirmed")
 
     client.plan_run, client.submit_plan = plan_run, fail_submission
-    client.overviews = [Overview("server-1", (create_site("protein-1"), create_site("rna-1", False)), ())]
+    sites = create_site("protein-1"), create_site("rna-1", False)
+    client.overviews = [Overview(server, sites, ()) for server in ("server-1", "server-2")]
     page.goto(url)
     expect(page.locator("#site-count")).to_have_text("1 of 2")
     page.get_by_role("button", name="Submit").click()
