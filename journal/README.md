@@ -205,6 +205,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 - [A check through the documented commands](user-check.md)
 - [Tests that raced a real run, and faults outside the model](test-races.md)
 - [Tests of open bugs and loosened limits](known-issue-tests.md)
+- [The verdicts on the checks that 0.5.0 loosened](loosened-checks.md)
 
 ## Bugs
 
