@@ -16,7 +16,16 @@ from fedmatch.method.site.dataset import Selection
 from fedmatch.method.site.model import SiteModel
 from fedmatch.protocol.spec import Link, Parameters, Spec
 from tests.method.harness import replace_arrays
-from tests.privacy.cohorts import LINKS, MARKER_GENES, create_protein_cells, create_rna_cells, get_donors
+from tests.privacy.cohorts import (
+    COMMON_GENES,
+    LINKS,
+    MARKER_GENES,
+    create_protein_cells,
+    create_rna_cells,
+    get_donors,
+    set_counts,
+)
+from tests.privacy.figures import check_figures, compute_auc, expect_disclosure
 
 SPEC = Spec("", "", tuple(Link(marker, (gene,)) for marker, gene in LINKS), Parameters(sample_size=100))
 
@@ -93,3 +102,31 @@ def test_at_most_five_local_cells_set_the_stored_scales_and_axes(tmp_path, monke
         assert np.isin(fitted_hashes[-1], dataset.cell_hashes).all()
         local_counts.append(np.isin(fitted_hashes[-1], dataset.cell_hashes[dataset.shared_cell_count :]).sum())
     assert 0 < max(local_counts) <= 5 and local_counts[-1] == 0
+
+
+def score_clone_markers(directory, seed):
+    """Return how well the links of round 0 rank the markers that one donor's clone raises."""
+    random, markers = np.random.default_rng(seed), COMMON_GENES[:29]
+    cells = create_rna_cells(seed, 8, 400)[:, MARKER_GENES + markers].copy()
+    cells.X = random.poisson(cells.X * 10 + 5).astype(np.float32)
+    clone, is_raised = np.flatnonzero(get_donors(cells) == 0)[:300], random.permutation(len(markers)) % 2 == 0
+    for marker in np.array(markers)[is_raised]:
+        set_counts(cells, clone, marker, random.poisson(400, len(clone)))
+    cells.write_h5ad(path := directory / f"{seed}.h5ad")
+    options = PrepareOptions("protein", min_metacell_donors=3, donor_column="donor")
+    dataset = prepare_dataset(path, path.with_suffix(""), options, thread_count=1)
+    spec = Spec("", "", tuple(Link(name, (name,)) for name in markers + MARKER_GENES), Parameters(0, None))
+    steps = SiteModel(dataset, "protein", spec).run_round(0, {})
+    arrays = steps.send(next(steps).arrays).arrays
+    return [
+        compute_auc(reduce(arrays[name][:, : len(markers)], axis=0), is_raised)
+        for name in ("links", "population_links")
+        for reduce in (np.max, np.std, np.mean)
+    ]
+
+
+@expect_disclosure("a local clone enters the donor offsets and the first grouping of the shared cells")
+def test_markers_of_a_local_clone_are_ranked_by_chance(tmp_path):
+    """The limit is four standard errors of the mean of 24 cohorts."""
+    mean_aucs = np.mean([score_clone_markers(tmp_path, seed) for seed in range(24)], axis=0)
+    check_figures(distance_from_chance=(np.abs(mean_aucs - 0.5).max(), 0.09))

@@ -113,19 +113,28 @@ def test_every_table_of_the_map_omits_the_values_that_the_profiles_flag(tmp_path
     np.testing.assert_array_equal(read_map_means(site, "metacells", names).isna(), is_omitted[populations])
 
 
+def flag_gene(donor_count, released_mean):
+    """All five donors have the gene in population 0, and `donor_count` of them in population 1."""
+    rows = np.arange(400)
+    metacells, donors = np.int32(rows // 200), rows % 5
+    membership = create_membership(metacells, rows, donors, 3, np.array([[1], [0]]), noise=SimpleNamespace())
+    column = Column.compress_values(np.float32((metacells == 0) | (donors < donor_count)))
+    return DistortionCheck(membership, np.arange(2)).flag_feature(column, np.float32([1, released_mean]), 0.0)
+
+
 @pytest.mark.parametrize(
     ("donor_count", "released_mean", "is_suppressed", "is_omitted"),
     [(0, 0, False, [0, 1]), (1, 0, True, [0, 1]), (1, 0.05, True, [1, 1]), (5, 0.05, True, [0, 1])],
     ids=["nobody", "one donor, withheld", "one donor, released", "all donors"],
 )
 def test_omitted_populations_do_not_locate_one_donor(donor_count, released_mean, is_suppressed, is_omitted):
-    """All five donors have the gene in population 0, and `donor_count` of them in population 1."""
-    rows = np.arange(400)
-    metacells, donors = np.int32(rows // 200), rows % 5
-    membership = create_membership(metacells, rows, donors, 3, np.array([[1], [0]]), noise=SimpleNamespace())
-    column = Column.compress_values(np.float32((metacells == 0) | (donors < donor_count)))
-    flags = DistortionCheck(membership, np.arange(2)).flag_feature(column, np.float32([1, released_mean]), 0.0)
+    flags = flag_gene(donor_count, released_mean)
     assert (flags.is_suppressed, flags.is_omitted.tolist()) == (is_suppressed, is_omitted)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mean that one donor distorts is flagged")
+def test_status_of_a_gene_does_not_depend_on_one_donor():
+    assert flag_gene(1, 0).is_suppressed == flag_gene(0, 0).is_suppressed
 
 
 def test_map_names_the_features_with_missing_means():

@@ -78,6 +78,15 @@ def test_default_mirror_that_an_earlier_release_has_left_is_named(site, cohort, 
     site.withdraw_donor("blood", "P1")
 
 
+def test_own_files_under_a_default_name_are_no_former_directory(site, tmp_path):
+    configure_site(site, data_directory=str(tmp_path / "first-disk"))
+    shutil.rmtree(directory := site.layout.directory / "data", ignore_errors=True)
+    (directory / "datasets").mkdir(parents=True)
+    (directory / "datasets" / "blood.csv").touch()
+    (site.layout.directory / "mount-points").unlink(missing_ok=True)
+    claim_mirror(site.layout, "north")
+
+
 def test_copy_of_a_site_does_not_answer_for_the_directories_of_its_original(site, cohort, tmp_path):
     site.prepare_cells("blood", cohort)
     claim_mirror(load_layout(shutil.copytree(site.layout.directory, tmp_path / "copy")), "north")

@@ -21,6 +21,8 @@ _MOUNT_POINTS_FILE = "mount-points"
 """A file in the node directory. It describes this machine, so a backup omits it."""
 _DEFAULT_DIRECTORY_NAMES = ("data", "mirror")
 """Releases up to 0.5.0 recorded no former directory, so only these can be found."""
+_OWN_FILE_PATTERNS = (f"{kinds.SECRETS.name}/{kinds.SECRETS.pattern}", f"{kinds.CELLS.name}/*/*.values")
+"""These tell such a directory from a steward's own with the same name."""
 
 
 class _Volumes(msgspec.Struct, frozen=True):
@@ -84,7 +86,8 @@ def record_mount_points(layout: kinds.Directories, former_directories: Mapping[P
     """
     recorded = _read_mount_points(layout.directory)
     current = layout.data_directory.resolve(), layout.mirror_directory.resolve()
-    defaults = ((layout.directory / name).resolve() for name in _DEFAULT_DIRECTORY_NAMES)
+    defaults = [(layout.directory / name).resolve() for name in _DEFAULT_DIRECTORY_NAMES]
+    defaults = [path for path in defaults if any(any(path.glob(pattern)) for pattern in _OWN_FILE_PATTERNS)]
     mount_points = {path: _find_own_mount_point(layout.directory, path) for path in (*defaults, *current)}
     mount_points = {**former_directories, **mount_points, **recorded}
     descriptions = []
