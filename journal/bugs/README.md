@@ -85,6 +85,11 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A file's own column sample made visits count as donors](sample-column-hides-file.md)
 - [A sample sheet annotated another directory's files of the same name](sheet-of-other-directory.md)
 - [A square Matrix Market file was read transposed](square-matrix-orientation.md)
+- [Corrected logarithms beside their layer needed a stated scale](corrected-logarithms-refused.md)
+- [The rejection of a release named the paths of a damaged dataset](dataset-paths-in-rejections.md)
+- [A filtered table was refused although both files had cell ids](filtered-ids-refused.md)
+- [One whole number made a column of measurements a second key](measurement-taken-for-key.md)
+- [A metadata table's x and y replaced the source's centroids](plot-axes-replace-centroids.md)
 
 ## Value scales
 
@@ -107,6 +112,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [The log1p record of a layer proved the scale of X](log1p-record-of-a-layer.md)
 - [One z-scored file among logarithms was accepted](scaled-file-among-logarithms.md)
 - [Logarithms that were scaled without centring were read as linear](uncentred-z-scores.md)
+- [The log1p record of an element of obsm proved the scale of X](log1p-record-of-obsm.md)
 
 ## Lineages and the verdict
 
@@ -184,6 +190,8 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [Renumbered names such as `cell-7` got other cells' results](renumbered-cell-names.md)
 - [A tumour gene was imputed in T cells as usable](tumour-gene-in-t-cells.md)
 - [An object with all imputed genes could not be saved](wide-imputed-frame.md)
+- [annotate deleted the user's labels if they had a score](annotate-deletes-scored-labels.md)
+- [A fold change read a withheld reference as zero](fold-change-omits-brightest-population.md)
 
 ## Reports and the dashboard
 
@@ -222,6 +230,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [Datasets with a known fault kept releasing means](outdated-datasets-release-means.md)
 - [The refusal of a column showed that one donor has a value](refusal-reveals-one-donor.md)
 - [A release or a map left after `site remove-run`](release-after-run-removal.md)
+- [The map's missing values named the genes of one donor](flags-name-genes-of-one-donor.md)
 
 ## Withdrawals and persons
 
@@ -323,6 +332,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A withdrawal ignored an edit that named the person for the first time](withdrawal-ignores-other-sources.md)
 - [A withdrawn person's diagnosis stayed in the catalog](withdrawal-keeps-excluding-column.md)
 - [A remote worker kept the cells of a removed version](worker-keeps-removed-version.md)
+- [R's 1e+05 became another person than 100000](donor-id-with-exponent.md)
 
 ## Removals, policies and dataset names
 
