@@ -46,3 +46,30 @@ no ties. The changes to the tests of retention, storage and migration were only 
 - `rsync --remove-source-files` leaves empty directories, which probably count as the files of a former mirror.
 - `docs/upgrading.md` gives the catalog format 4, but `CATALOG_FORMAT_VERSION` is 5.
 - Not run: expiry and the automatic removal of superseded versions, mounted volumes, kills, and concurrent commands.
+
+## Second check, at commit 1e05f117
+
+Six scripts showed their bug twice or more, and their controls passed: `excluded_marker_becomes_person.py`,
+`exclusion_skips_dropped_column.py`, `shared_table_detaches_all_batches.py`, `annotate_joins_concatenated_numbers.py`,
+`suspected_dataset_refuses_remedies.py` and `donor_of_two_batches_not_excludable.py`.
+
+Four histories held, one time each. They were judged by the commands' output, with a stopped site and no run:
+
+- A wrong swap, two withdrawals and the reverted swap.
+- A reused file name with `detach-source --file`, then corrections of the new batch and of the detached one.
+- An exclusion that drops a whole donor from the other batch, then a swap of that donor.
+- Ids that are overwritten with an excluded marker after their withdrawal.
+
+| Port or test | Judgement |
+|---|---|
+| `../persons/add_detaches_first_batch.py` | Stricter: a remedy that fails now counts as the bug. It fails on 0.5.0, and passes now |
+| `../persons/merged_ids_escape_withdrawal.py` | As strict. Only the set-up accepts exit code 3 of the link. It fails on 0.5.0, and passes now |
+| `../atlas/probe_outdated_copy_site.py` | As strict about durability, with six cases instead of two. The original's fault injection no longer triggers. With the new one, the cancellation that the original expects to succeed is refused while the site is cut off. The port asserts that refusal, then the cancellation and its survival. It was not run on 0.5.0 |
+| `allow_genes` in `test_source_changes.py` | Acceptable. No assertion changed, and `test_released_means.py` asserts the bypassed refusal. The two tests now release genes of a dataset that the product refuses, so a run of a current dataset would be better |
+
+Leads:
+
+- `create_name_error` still advises `site detach-source NAME` without `--file`, which detaches every batch.
+- `site withdraw --dataset` is refused after an excluded donor's swap. It advises `--cohort`, which was not followed.
+- A new `--cohort` whose map omits an excluded donor should give that donor's stored cells away, as the marker does.
+- Not run: data that 0.5.0 stored, restores, sample sheets, reduced copies, unreachable sources, the R recipe, and faults under load.
