@@ -36,6 +36,19 @@ The registry and the catalog cannot be written in one step. The registry comes f
 `commands/partitions.py` then writes the partitions again. A donor's `cell_count` shows without reading a file whether that is
 pending, so every command and every start completes it. The same step partitions a version that was prepared without donors.
 
+## Cost
+
+Two million protein cells of 20 donors, `site prepare` with two threads on a busy machine, once each:
+
+| Import | 0.5.0, core-s | Now, core-s | Peak memory of both, GiB |
+|---|---|---|---|
+| The first | 18 | 20 | 1.15 |
+| Without 1,000 rows | 20 | 24 | 1.15 |
+| A swap, without 1,000 further rows | 20 | 40 | 1.19 |
+
+The last one splits two earlier versions. Its comparison allocates up to 86 bytes for each cell, which extrapolates to 2.4 GiB
+for 30 million; that size was not run.
+
 ## Labels of earlier versions
 
 Copying corrected labels by cell name would leave the dropped cells with labels of the old vocabulary, in the same column. An

@@ -151,3 +151,13 @@ def test_other_cells_with_fewer_features_than_the_withdrawn_ones_are_accepted(si
             name, rename_cells(create_cohort(index, counts), name)[:, index:], cohort=name, value_scale="counts"
         )
         site.withdraw_donor(name, "P1")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only hashes of whole rows and columns remain")
+def test_withdrawn_cells_are_a_question_without_some_of_them_and_several_features(site, cohort):
+    cohort.X += 1
+    site.prepare_cells("blood", cohort)
+    site.withdraw_donor("blood", "P1")
+    donor_map = {f"S{person}": [f"P{person}"] for person in range(6) if person != 1}
+    with pytest.raises(InputError, match="'P1'"):
+        site.prepare_cells("copy", rename_cells(rename_donors(cohort[60:, 3:])), donor_map=donor_map)

@@ -313,3 +313,12 @@ def test_stored_cells_that_turn_out_to_be_an_excluded_persons_are_a_question(sit
     site.prepare_cells("blood", cohort, source=source, reassigns_donors=True)
     site.withdraw_donor(None, "P9", cohort="default")
     assert site.count_cells("blood", 0) == [200, 180, 200, 200, 200, 200]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither the names nor the values identify a cell")
+def test_swap_is_corrected_in_a_source_with_other_names_and_other_values(site, cohort):
+    site.prepare_cells("blood", rename_donors(cohort, SWAPPED_IDS))
+    cohort.X += 1
+    site.prepare_cells("blood", rename_cells(cohort), reassigns_donors=True)
+    site.withdraw_donor("blood", "P1")
+    assert site.count_cells("blood", 0) == REMAINING_COUNTS
