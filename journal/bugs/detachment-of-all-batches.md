@@ -5,5 +5,6 @@
   withdrawal.
 - **Cause.** The command knew only whole datasets.
 - **Fix.** `--file` selects the batch, and every refusal that concerns one of several batches names it.
+  A sample sheet or metadata table, which batches can share, is detached alone.
 - **Tests.** `tests/site/commands/test_additions.py`.
 - **Cost.** None.

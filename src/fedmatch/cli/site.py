@@ -177,8 +177,9 @@ def prepare_file(
                 report_note=notes.append,
             )
     except FedmatchError:
-        if reassigns_donors and read_registry(layout).generation > registry.generation:
-            print(*notes, "The source is refused, but its correction of the ids is in effect.", sep="\n")
+        if reassigns_donors:  # A killed command may have committed the correction.
+            if read_registry(layout).generation > registry.generation:
+                print(*notes, "The source is refused, but its correction of the ids is in effect.", sep="\n")
             apply_declarations(layout)
         raise
     info = registration.info

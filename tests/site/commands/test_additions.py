@@ -9,6 +9,7 @@ from fedmatch.datasets.sources.base import Exclusion
 from fedmatch.errors import InputError, NotFoundError
 from fedmatch.site.commands.declarations import list_exclusions
 from fedmatch.site.donors.registry import read_registry
+from fedmatch.site.governance.person_checks import list_excluded_cells
 from fedmatch.site.storage.catalog import get_registration_path
 from fedmatch.site.storage.source_check import detach_source
 from tests.site.commands.steward import NAME, create_cells
@@ -257,3 +258,55 @@ def test_batch_without_the_column_of_a_later_exclusion_can_be_repeated_and_obeys
     assert steward.prepare_files(steward.write_source(first[1:]), metacell_count=25).manifest.cell_count == 699
     version = steward.prepare_files(steward.write_source(add_consent(first[1:].copy(), "P3")), metacell_count=25)
     assert [item.donor for item in version.manifest.partitions] == ["P0", "P1", "P2", "P4", "P5", "P6"]
+
+
+def test_donor_of_two_batches_is_excluded_from_both(steward, first):
+    second = create_cells(4, 4)
+    second.obs["donor"] = second.obs["donor"].replace({"P7": "P3"})
+    steward.add_files(path := steward.write_source(second, "second.h5ad"), value_scale="counts")
+    version = steward.prepare_files(path, metacell_count=25, exclusions=["donor=P3"])
+    assert [item.donor for item in version.manifest.partitions] == ["P0", "P1", "P2", "P4", "P5", "P6"]
+
+
+@pytest.fixture
+def hidden_refusal(steward):
+    """Exclude P7 by a column that is not stored, in which the first batch has P3."""
+    steward.prepare_files(steward.write_source(add_consent(create_cells(), "P3")), dropped_columns=["consent"])
+    path = steward.write_source(add_consent(create_cells(4, 4), "P7"), "second.h5ad")
+    return steward.add_files(path, value_scale="counts", exclusions=["consent=no"])
+
+
+def test_check_names_a_batch_whose_column_of_a_later_exclusion_is_not_stored(steward, hidden_refusal):
+    (problem,) = list_excluded_cells(steward.layout)
+    assert "has not applied --exclude consent=no to" in problem and "first.h5ad" in problem
+    version = steward.prepare_files(steward.directory / "first.h5ad")
+    assert "P3" not in [item.donor for item in version.manifest.partitions] and not list_excluded_cells(steward.layout)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the source has the column")
+def test_later_exclusion_applies_at_once_to_a_batch_whose_column_is_not_stored(hidden_refusal):
+    assert "P3" not in [item.donor for item in hidden_refusal.manifest.partitions]
+
+
+def test_batch_that_gains_and_drops_the_column_of_an_exclusion_obeys_it(steward, first):
+    second = add_consent(create_cells(4, 4), "P7")
+    steward.add_files(steward.write_source(second, "second.h5ad"), value_scale="counts", exclusions=["consent=no"])
+    path = steward.write_source(add_consent(first.copy(), "P3"))
+    version = steward.prepare_files(path, metacell_count=25, dropped_columns=["consent"])
+    assert "P3" not in [item.donor for item in version.manifest.partitions]
+
+
+def test_detaching_a_shared_table_keeps_the_comparison_with_the_other_files(steward):
+    (table_path := steward.directory / "cells.csv").write_text(
+        "cell,ward\n" + "".join(f"cell-{row},a\n" for row in range(1200))
+    )
+    steward.prepare_files(steward.write_source(first := create_cells()), metadata_path=table_path)
+    steward.add_files(
+        steward.write_source(create_cells(4, 3), "second.h5ad"), value_scale="counts", metadata_path=table_path
+    )
+    table_path.write_text(table_path.read_text() + "cell-1200,b\n")
+    detach_source(steward.layout, NAME, table_path)
+    assert steward.read_labels()
+    steward.write_source(first[1:])
+    with pytest.raises(InputError, match=r"first\.h5ad has changed"):
+        steward.read_labels()

@@ -306,11 +306,12 @@ def test_stored_cells_that_turn_out_to_be_an_excluded_persons_are_a_question(sit
         rows == 0, "doublet", np.where((get_persons(cohort) == 1) & (rows < 120), "P9", cohort.obs["donor"])
     )
     source = SourceOptions(exclusions=(Exclusion("donor", ("P9", "doublet")),))
+    donor_map = {"P0": ["P0"], "P9": ["P9"]}
     with pytest.raises(
         InputError, match=r"persons:\n  donor 'P9' of cohort default has 20 cells [^\n]* 'P1' [^\n]*\nIf"
     ):
-        site.prepare_cells("blood", cohort, source=source)
-    site.prepare_cells("blood", cohort, source=source, reassigns_donors=True)
+        site.prepare_cells("blood", cohort, source=source, donor_map=donor_map)
+    site.prepare_cells("blood", cohort, source=source, donor_map=donor_map, reassigns_donors=True)
     site.withdraw_donor(None, "P9", cohort="default")
     assert site.count_cells("blood", 0) == [200, 180, 200, 200, 200, 200]
 
@@ -322,3 +323,27 @@ def test_swap_is_corrected_in_a_source_with_other_names_and_other_values(site, c
     site.prepare_cells("blood", rename_cells(cohort), reassigns_donors=True)
     site.withdraw_donor("blood", "P1")
     assert site.count_cells("blood", 0) == REMAINING_COUNTS
+
+
+def test_remark_in_place_of_an_excluded_id_takes_no_cells(site, cohort):
+    site.prepare_cells("blood", cohort)
+    cells = rename_donors(cohort, ["P0", "consent revoked", "P2", "P3", "P4", "P5"])
+    source = SourceOptions(exclusions=(Exclusion("donor", ("consent revoked",)),))
+    site.prepare_cells("blood", cells, source=source, reassigns_donors=True)
+    site.withdraw_donor(None, "P1", cohort="default")
+    assert site.count_cells("blood", 0) == REMAINING_COUNTS
+
+
+def test_repetition_of_a_killed_and_refused_correction_completes_its_erasure(site, cohort):
+    site.layout.policy_path.write_text(OPEN_POLICY)
+    site.prepare_cells("blood", rename_donors(cohort, SWAPPED_IDS))
+    site.withdraw_donor("blood", "P1")
+    cohort.X[-1, 0] = np.nan
+    with pytest.raises(InputError, match="NaN"):
+        site.prepare_cells("blood", cohort, reassigns_donors=True, value_scale="counts")
+    options = "--name", "blood", "--side", "protein", "--donor-column", "donor", "--lineages", "none"
+    with pytest.raises(InputError, match="NaN"):
+        site.run_command(
+            "prepare", site.directory / "blood.h5ad", *options, "--reassign-donors", "--value-scale", "counts"
+        )
+    assert site.count_cells("blood") == [0, 0, 200, 200, 200, 200] and site.is_usable("blood")

@@ -59,11 +59,13 @@ def list_exclusions(current: Registration) -> tuple[Exclusion, ...]:
     return _merge_exclusions(exclusions)
 
 
-def check_donor_exclusions(name: str, manifest: Manifest | None, exclusions: Iterable[Exclusion]) -> None:
-    """Refuse a new exclusion of a donor whom `manifest` keeps, because the next import of their batch drops them."""
+def check_donor_exclusions(
+    name: str, manifest: Manifest | None, exclusions: Iterable[Exclusion], replaced: Manifest | None = None
+) -> None:
+    """Refuse a new exclusion of a donor whom only other batches than the `replaced` ones have. It would drop them."""
     stated = (item for item in exclusions if not isinstance(item, InheritedExclusion))
     values = (value for item in stated if manifest and item.column == manifest.donor_column for value in item.values)
-    stored_ids = _list_stored_ids(manifest)
+    stored_ids = _list_stored_ids(manifest) - _list_stored_ids(replaced)
     if values_of_stored := [value for value in values if normalize_id(value) in stored_ids]:
         raise InputError(
             f"--exclude applies to every later import of dataset {name}, in which another batch has the donors "
@@ -72,7 +74,9 @@ def check_donor_exclusions(name: str, manifest: Manifest | None, exclusions: Ite
         )
 
 
-def inherit_source_options(current: Registration, origin: Origin, *, is_addition: bool) -> SourceOptions:
+def inherit_source_options(
+    current: Registration, origin: Origin, *, is_addition: bool, drops_columns: bool
+) -> SourceOptions:
     """Return the options of `origin` with the name's exclusions.
 
     A further batch, or one of several, also gets each reading option that it does not state: from the batch that has
@@ -89,7 +93,7 @@ def inherit_source_options(current: Registration, origin: Origin, *, is_addition
         check_donor_exclusions(current.info.name, current.manifest, exclusions)
     batches = current.manifest.batches if current.manifest else ()
     models = [batch for batch in batches if is_source_of(origin, batch) and len(batches) > 1]
-    if models and not get_manifest(current).dropped_columns:
+    if models and not (drops_columns or get_manifest(current).dropped_columns):
         # A batch that was imported without a column need not get it. If it has now, the stored cells are checked.
         columns = {*models[0].column_names, *models[0].unreadable_columns, current.options.donor_column}
         columns.update(item.column for item in (*models[0].origin.options.exclusions, *options.exclusions))

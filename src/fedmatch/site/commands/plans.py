@@ -23,7 +23,11 @@ from fedmatch.site.commands.declarations import (
     record_exclusions,
 )
 from fedmatch.site.commands.imports import Staging, restore_cells
-from fedmatch.site.commands.stored_exclusions import check_added_exclusions, drop_excluded_cells
+from fedmatch.site.commands.stored_exclusions import (
+    check_added_exclusions,
+    describe_unchecked_batches,
+    drop_excluded_cells,
+)
 from fedmatch.site.commands.versions import (
     check_added_persons,
     create_name_error,
@@ -148,7 +152,8 @@ def _combine_with_current(
     if is_addition or len(earlier.batches) > 1:
         _restore_other_batches(layout, staging, current, earlier, indices)
         manifest, index = insert_batch(staging, name, earlier, plan.manifest, indices, is_addition)
-        check_donor_exclusions(name, manifest, plan.options.source.exclusions)
+        replaced = replace(earlier, batches=tuple(earlier.batches[item] for item in indices))
+        check_donor_exclusions(name, manifest, plan.options.source.exclusions, replaced)
         check_measurements(name, others := manifest.batches[:index] + manifest.batches[index + 1 :], batch)
         if is_addition:
             stated = [item for item in plan.options.source.exclusions if not isinstance(item, InheritedExclusion)]
@@ -156,6 +161,9 @@ def _combine_with_current(
         results = [drop_excluded_cells(staging, name, manifest, item) for item in manifest.batches]
         admission.notes += [note for _, notes in results for note in notes]
         manifest = replace(manifest, batches=tuple(item for item, _ in results))
+        admission.notes += (
+            f"{text[0].upper()}{text[1:]}." for text in describe_unchecked_batches(name, manifest, manifest.exclusions)
+        )
         imported = manifest.batches[index]
         plan = replace(plan, manifest=admission.label_partitions(manifest, [imported]), imported_batch=imported)
         if index:
@@ -189,7 +197,12 @@ def plan_import(
     earlier_patterns = earlier.dropped_columns if earlier else ()
     origin = Origin(source if isinstance(source, str) else None, options.source)
     if current:
-        options = replace(options, source=inherit_source_options(current, origin, is_addition=is_addition))
+        options = replace(
+            options,
+            source=inherit_source_options(
+                current, origin, is_addition=is_addition, drops_columns=bool(dropped_columns)
+            ),
+        )
     kind = ImportKind(is_addition, is_synthetic=origin.path is None, has_same_files=partial(is_source_of, origin))
 
     def select_omitted(cells: CellSource) -> frozenset[str]:

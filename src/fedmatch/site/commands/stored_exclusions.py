@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from fnmatch import fnmatchcase
 from functools import partial
 
 import numpy as np
@@ -38,6 +39,27 @@ def find_excluded_cells(
                 column = cells.read_column(item.column)  # It raises if the batch has not stored the column.
                 masks[exclusion] = np.isin(column.codes, find_excluded_codes(column, exclusion, allows_absent=True))
     return {exclusion: mask for exclusion, mask in masks.items() if mask.any()}
+
+
+def describe_unchecked_batches(name: str, manifest: Manifest, exclusions: Iterable[Exclusion]) -> list[str]:
+    """Name the batches whose import lacked an exclusion, and whose column of it was not stored."""
+    hidden = [
+        item
+        for item in exclusions
+        if any(item.column == pattern or fnmatchcase(item.column, pattern) for pattern in manifest.dropped_columns)
+    ]
+    texts = []
+    for batch in manifest.batches:
+        applied = {(item.column, value) for item in batch.origin.options.exclusions for value in item.values}
+        unchecked = [item for item in hidden if item.column not in batch.column_names]
+        if unchecked := [
+            item for item in unchecked if not applied.issuperset((item.column, key) for key in item.values)
+        ]:
+            texts.append(
+                f"dataset {name} has not applied {format_exclusions(unchecked)} to {batch.origin.path}, because that "
+                "column is not stored; repeat `fedmatch site prepare` for that source"
+            )
+    return texts
 
 
 def check_added_exclusions(staging: Staging, name: str, earlier: Manifest, exclusions: Iterable[Exclusion]) -> None:

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.donor_ids import normalize_id
 from fedmatch.datasets.preparation.donors import read_donors
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import PreparedDataset
@@ -104,7 +105,9 @@ class DonorAdmission:
         self, source: CellSource, column: str, donors: SourceDonors, overlap: Overlap, workers: Workers
     ) -> SourceDonors:
         """Complete `overlap` with the stored cells that the source has, but leaves out. Return all its donors."""
-        if not (unfiltered := overlap.incomplete_digests and read_unfiltered_source(source, column, donors.values)):
+        forms = {*(item.normal_form for item in self._stored.ids), *map(normalize_id, self._declaration.donor_map)}
+        unfiltered = overlap.incomplete_digests and read_unfiltered_source(source, column, donors.values, forms)
+        if not unfiltered:
             return donors
         joined = overlap.source._replace(
             name_hashes=hash_cell_names(unfiltered.cells),

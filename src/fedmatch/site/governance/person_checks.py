@@ -12,7 +12,7 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.site.commands.declarations import list_exclusions
-from fedmatch.site.commands.stored_exclusions import find_excluded_cells
+from fedmatch.site.commands.stored_exclusions import describe_unchecked_batches, find_excluded_cells
 from fedmatch.site.commands.versions import has_same_files
 from fedmatch.site.donors.records import DonorId
 from fedmatch.site.donors.registry import Registry, read_registry
@@ -25,6 +25,7 @@ from fedmatch.site.storage.layout import SiteLayout
 
 def _describe_excluded_cells(layout: SiteLayout, current: Registration) -> Iterator[str]:
     name, manifest, exclusions = current.info.name, current.manifest, list_exclusions(current)
+    yield from describe_unchecked_batches(name, manifest, exclusions) if manifest else ()
     for batch in manifest.batches if manifest else ():
         with suppress(DamagedDatasetError):  # That has its own finding.
             masks = find_excluded_cells(partial(open_cells, layout, name), get_manifest(current), batch, exclusions)

@@ -155,8 +155,16 @@ def detach_source(layout: SiteLayout, name: str, path: Path | None = None) -> No
     def is_selected(batch: Batch) -> bool:
         return path is None or any(Path(file.path).is_relative_to(path) for file in batch.origin.files)
 
+    def detach_files(batch: Batch) -> Batch:
+        origin = batch.origin
+        if path is None or str(path) not in (origin.sheet_path, origin.options.cell_metadata):
+            return detach_batch(batch)
+        # Batches can share a table. Their other files stay compared, but no longer suffice for an import.
+        files = tuple(file for file in origin.files if file.path != str(path))
+        return replace(batch, origin=replace(origin, files=files, interpretation=None))
+
     def detach_batches(version: Registration, manifest: Manifest) -> Manifest:
-        batches = tuple(detach_batch(item) if is_selected(item) else item for item in manifest.batches)
+        batches = tuple(detach_files(item) if is_selected(item) else item for item in manifest.batches)
         return replace(manifest, batches=batches) if version.info.name == name else manifest
 
     if (manifest := find_registration(layout, name).manifest) is None:
