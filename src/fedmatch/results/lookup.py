@@ -25,7 +25,9 @@ from fedmatch.storage.hdf5 import open_hdf5_file
 POSITIONAL_NAMES_KEY = "has_positional_names"
 """In the `uns` entry of a result whose cell names would denote other cells after a deletion of rows."""
 _BATCH_NAME_PATTERN = f"(?s)^(?P<prefix>{format_name_prefix(0).replace('0', '[0-9]+')})(?P<name>.*)"
-_NUMBERED_NAME_PATTERN = "(?s)^(?P<stem>.*?)(?P<number>[0-9]{1,18})$"
+_FINAL_NUMBER_PATTERN = "(?s)^(?P<stem>.*?)(?P<number>[0-9]{1,18})$"
+_INITIAL_NUMBER_PATTERN = "(?s)^(?P<number>[0-9]{1,18})(?P<stem>[^0-9].*)$"
+"""`anndata.concat` appends the key of each sample to its row numbers."""
 
 
 class ResultSource(Protocol):
@@ -119,18 +121,18 @@ def has_all_cells(source: ResultSource, cell_names: pd.Index) -> bool:
     return bool(sum(counts) >= len(distinct_names))
 
 
-def _split_numbers(names: pa.Array) -> pd.DataFrame:
-    """Return the stem and the final number of those of `names` that have one."""
-    parts = pc.extract_regex(names, _NUMBERED_NAME_PATTERN).drop_null()
+def _split_numbers(names: pa.Array, pattern: str = _FINAL_NUMBER_PATTERN) -> pd.DataFrame:
+    """Return the stem and the number of those of `names` that have one."""
+    parts = pc.extract_regex(names, pattern).drop_null()
     numbers = parts.field("number").cast(pa.int64()).to_numpy()
     return pd.DataFrame({"stem": parts.field("stem").dictionary_encode().to_pandas(), "number": numbers})
 
 
-def _check_numbering(source: ResultSource, cell_names: pd.Index) -> None:
+def _check_numbering(source: ResultSource, cell_names: pd.Index, pattern: str) -> None:
     """Names such as cell-0, cell-1 and so on that end early can be the first cells, or any, numbered again."""
 
     def find_last_numbers(names: pd.Index) -> "pd.Series[int] | None":
-        table = _split_numbers(pa.array(names.to_numpy(), pa.string()))
+        table = _split_numbers(pa.array(names.to_numpy(), pa.string()), pattern)
         groups = table.groupby("stem", observed=True)["number"]
         is_gapless = (table["number"] - groups.cumcount() == groups.transform("min")).all() and groups.min().max() <= 1
         return groups.max() if len(table) == len(names) > len(groups) and is_gapless else None
@@ -138,7 +140,7 @@ def _check_numbering(source: ResultSource, cell_names: pd.Index) -> None:
     if find_last_numbers(cell_names[:2]) is None or (last_numbers := find_last_numbers(cell_names)) is None:
         return
     for _, names in _iterate_names(source):
-        table = _split_numbers(names)
+        table = _split_numbers(names, pattern)
         if (table["number"] > table["stem"].astype(object).map(last_numbers.to_dict())).any():
             raise InputError(
                 f"the cell names of data are numbered without a gap, up to {cell_names[-1]!r}, but the result has "
@@ -200,7 +202,8 @@ def find_rows(source: ResultSource, cell_names: pd.Index) -> Array | None:
     if found_count > len(rows):
         raise InputError("the result has repeated cell names, so it cannot be joined by name")
     _check_batch(source, cell_names)
-    _check_numbering(source, cell_names)
+    for pattern in (_FINAL_NUMBER_PATTERN, _INITIAL_NUMBER_PATTERN):
+        _check_numbering(source, cell_names, pattern)
     return rows
 
 

@@ -347,3 +347,16 @@ def test_repetition_of_a_killed_and_refused_correction_completes_its_erasure(sit
             "prepare", site.directory / "blood.h5ad", *options, "--reassign-donors", "--value-scale", "counts"
         )
     assert site.count_cells("blood") == [0, 0, 200, 200, 200, 200] and site.is_usable("blood")
+
+
+def test_suspected_dataset_with_doublets_is_prepared_again_with_donors(site, cohort):
+    site.prepare_cells("blood", cohort)
+    cells = rename_donors(create_other_cohort(), ["P0", "P1", "P2", "P3", "P4", "doublet"])
+    site.prepare_cells("biopsies", cells, donor_column=None)
+    with pytest.raises(InputError, match="dataset biopsies is not used"):
+        site.withdraw_donor("blood", "P1")
+    site.prepare_cells(
+        "biopsies", cells, cohort="default", source=SourceOptions(exclusions=(Exclusion("donor", ("doublet",)),))
+    )
+    site.withdraw_donor("blood", "P1")
+    assert site.count_cells("biopsies", 0) == site.count_cells("biopsies") == [200, 0, 200, 200, 200, 0]

@@ -19,6 +19,7 @@ from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
 from fedmatch.site.commands.imports import Staging
 from fedmatch.site.donors.registry import list_withdrawals
+from fedmatch.site.migration.blocks import describe_block
 from fedmatch.site.storage.catalog import Registration
 from fedmatch.site.storage.datasets import open_dataset, read_withdrawn_rows
 from fedmatch.site.storage.generations import is_superseded
@@ -83,7 +84,7 @@ def is_outdated(layout: SiteLayout, current: Registration, options: PrepareOptio
         or current.options.min_metacell_donors < options.min_metacell_donors
         or (options.min_metacell_donors > 1 and current.options.mixes_lineages != options.mixes_lineages)
         or current.dataset_format_version < FORMAT_VERSION
-        or bool(list_withdrawals(layout, current.info.digest))
+        or bool(list_withdrawals(layout, current.info.digest) or describe_block(layout, current.info.digest))
     )
 
 

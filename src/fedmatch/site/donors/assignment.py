@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.annotations import count_codes
+from fedmatch.datasets.sources.donor_values import list_invalid_values
 from fedmatch.errors import InputError
 from fedmatch.site.donors.joins import Join
 from fedmatch.site.donors.reassignment import Reassignment, reassign_cells
@@ -39,6 +40,10 @@ def _read_stored_column(
             open_cells(layout, version.info.name, replace(version.manifest, batches=batches)) as cells,
         ):
             annotations = cells.read_column(column)
+            invalid_values = list_invalid_values(list(map(str, annotations.categories)))  # Doublets are anybody's.
+            annotations = annotations.set_categories(
+                [item for item in annotations.categories if str(item) not in invalid_values]
+            )
             return annotations.codes.astype(np.int32), list(map(str, annotations.categories))
     return np.full(cell_count, -1, np.int32), []
 
