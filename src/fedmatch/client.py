@@ -416,7 +416,7 @@ class Client:
 
     def _list_all_datasets(self, is_needed: Callable[[str], bool] = lambda _: True) -> dict[str, DatasetInfo]:
         """An atlas that is planned from a partial list would lose the datasets of an omitted site that `is_needed`."""
-        reasons = list_unknown_catalogs(overviews := self.get_overviews())
+        reasons = list_unknown_catalogs(overviews := _update_sites(self._servers.read_catalogs()))
         if sites := list(filter(is_needed, reasons)):
             raise UnavailableError("; ".join(reasons[site] for site in sites))
         return collect_datasets(overviews)

@@ -26,7 +26,8 @@ from fedmatch.protocol.atlas import AtlasSettings
 def test_outdated_catalog_blocks_only_an_atlas_that_can_select_its_site(selection, added, dropped, is_blocked):
     overview = Overview("server-1", (SiteInfo("rna-2", False, (), is_catalog_outdated=True),), ())
     is_needed = partial(may_select_site, AtlasSettings("label", selection=selection), added, dropped)
-    list_datasets = partial(Client._list_all_datasets, SimpleNamespace(get_overviews=lambda: [overview]), is_needed)
+    client = SimpleNamespace(_servers=SimpleNamespace(read_catalogs=lambda: {"server-1": overview}))
+    list_datasets = partial(Client._list_all_datasets, client, is_needed)
     if is_blocked:
         with pytest.raises(UnavailableError, match="site rna-2 cannot publish"):
             list_datasets()
