@@ -7,7 +7,7 @@
 - **Fix.** An import also drops the stored cells that the name's exclusions match, and prints their count. `--add`
   refuses a new exclusion that would do so, because it may be meant for the added files. A batch that never had the
   column is repeated without it.
-- **Open.** If `--drop-annotation` has kept the column out of the store, the other batch keeps its cells until it is
-  repeated. The import and `check` say so.
+  If `--drop-annotation` has kept the column out of the store, that batch is read from its source again, or the
+  exclusion is refused.
 - **Tests.** `tests/site/commands/test_additions.py`.
 - **Cost.** Such a batch is written again, and backups include its values until it is repeated.

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedmatch.datasets.sources.base import Exclusion
 from fedmatch.errors import InputError, NotFoundError
 from fedmatch.site.commands.declarations import list_exclusions
+from fedmatch.site.commands.stored_exclusions import describe_unchecked_batches
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.governance.person_checks import list_excluded_cells
 from fedmatch.site.storage.catalog import get_registration_path
@@ -268,24 +269,22 @@ def test_donor_of_two_batches_is_excluded_from_both(steward, first):
     assert [item.donor for item in version.manifest.partitions] == ["P0", "P1", "P2", "P4", "P5", "P6"]
 
 
-@pytest.fixture
-def hidden_refusal(steward):
-    """Exclude P7 by a column that is not stored, in which the first batch has P3."""
-    steward.prepare_files(steward.write_source(add_consent(create_cells(), "P3")), dropped_columns=["consent"])
+def test_later_exclusion_applies_to_a_batch_that_has_not_stored_its_column(steward):
+    first = steward.write_source(add_consent(create_cells(), "P3"))
+    steward.prepare_files(first, dropped_columns=["consent"])
     path = steward.write_source(add_consent(create_cells(4, 4), "P7"), "second.h5ad")
-    return steward.add_files(path, value_scale="counts", exclusions=["consent=no"])
-
-
-def test_check_names_a_batch_whose_column_of_a_later_exclusion_is_not_stored(steward, hidden_refusal):
-    (problem,) = list_excluded_cells(steward.layout)
-    assert "has not applied --exclude consent=no to" in problem and "first.h5ad" in problem
-    version = steward.prepare_files(steward.directory / "first.h5ad")
-    assert "P3" not in [item.donor for item in version.manifest.partitions] and not list_excluded_cells(steward.layout)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the source has the column")
-def test_later_exclusion_applies_at_once_to_a_batch_whose_column_is_not_stored(hidden_refusal):
-    assert "P3" not in [item.donor for item in hidden_refusal.manifest.partitions]
+    with pytest.raises(InputError, match=r"would also apply .*first\.h5ad"):
+        steward.add_files(path, value_scale="counts", exclusions=["consent=no"])
+    version = steward.add_files(path, value_scale="counts")
+    unchecked = replace(version.manifest, exclusions=(Exclusion("consent", ("no",)),))
+    assert len(describe_unchecked_batches(NAME, unchecked, unchecked.exclusions)) == 2
+    moved = first.rename(steward.directory / "moved.h5ad")
+    with pytest.raises(InputError, match="cannot be read again"):
+        steward.prepare_files(path, exclusions=["consent=no"])
+    moved.rename(first)
+    version = steward.prepare_files(path, exclusions=["consent=no"])
+    assert [item.donor for item in version.manifest.partitions] == ["P0", "P1", "P2", "P4", "P5", "P6"]
+    assert not list_excluded_cells(steward.layout)
 
 
 def test_batch_that_gains_and_drops_the_column_of_an_exclusion_obeys_it(steward, first):

@@ -90,6 +90,8 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """Precedes each cell name, if an earlier batch has some of the source's names."""
     has_positional_names: bool = False
     """Whether the reader generated cell names or numbered repeated ones, or a file's names equal its row numbers."""
+    dropped_column_names: tuple[str, ...] | None = None
+    """The source's annotations that are not stored. None if only `Manifest.dropped_columns` tells, as up to 0.5.0."""
 
 
 class Manifest(msgspec.Struct, frozen=True):

@@ -27,6 +27,7 @@ from fedmatch.site.commands.stored_exclusions import (
     check_added_exclusions,
     describe_unchecked_batches,
     drop_excluded_cells,
+    reread_batch,
 )
 from fedmatch.site.commands.versions import (
     check_added_persons,
@@ -155,11 +156,12 @@ def _combine_with_current(
         replaced = replace(earlier, batches=tuple(earlier.batches[item] for item in indices))
         check_donor_exclusions(name, manifest, plan.options.source.exclusions, replaced)
         check_measurements(name, others := manifest.batches[:index] + manifest.batches[index + 1 :], batch)
+        stated = [item for item in plan.options.source.exclusions if not isinstance(item, InheritedExclusion)]
         if is_addition:
-            stated = [item for item in plan.options.source.exclusions if not isinstance(item, InheritedExclusion)]
             check_added_exclusions(staging, name, replace(manifest, batches=others), stated)
-        results = [drop_excluded_cells(staging, name, manifest, item) for item in manifest.batches]
-        admission.notes += [note for _, notes in results for note in notes]
+        rereadings = [reread_batch(layout, staging, current, item, stated, is_addition) for item in manifest.batches]
+        results = [drop_excluded_cells(staging, name, manifest, item) for item, _ in rereadings]
+        admission.notes += [note for _, notes in (*rereadings, *results) for note in notes]
         manifest = replace(manifest, batches=tuple(item for item, _ in results))
         admission.notes += (
             f"{text[0].upper()}{text[1:]}." for text in describe_unchecked_batches(name, manifest, manifest.exclusions)
@@ -205,9 +207,12 @@ def plan_import(
         )
     kind = ImportKind(is_addition, is_synthetic=origin.path is None, has_same_files=partial(is_source_of, origin))
 
+    source_columns: list[str] = []
+
     def select_omitted(cells: CellSource) -> frozenset[str]:
         omitted = admission.examine_source(cells, options.donor_column, staging.workers, kind)
         admission.notes += describe_exclusions(options.source, cells)
+        source_columns[:] = cells.column_names
         return omitted
 
     import_source = partial(
@@ -222,7 +227,10 @@ def plan_import(
     )
     imported = record_exclusions(_import_with_known_scale(current, import_source), current, options.source)
     imported = replace(imported, dropped_columns=tuple(sorted({*earlier_patterns, *dropped_columns})))
-    imported = admission.label_partitions(imported, imported.batches)
+    (batch,) = imported.batches
+    stored_columns = {*batch.column_names, *batch.unreadable_columns, options.donor_column}
+    batch = replace(batch, dropped_column_names=tuple(item for item in source_columns if item not in stored_columns))
+    imported = admission.label_partitions(replace(imported, batches=(batch,)), [batch])
     plan = Plan(source, options, imported, imported.batches[0])
     return _combine_with_current(layout, staging, current, plan, admission, is_addition) if current else plan
 
