@@ -39,3 +39,44 @@ The code under test was de36d972, compared with release 0.5.0. No node was kille
 ## Not tried
 
 Flags of markers and across withdrawals; sampled datasets; `mimitou` and `mibi_breast` as senders of means; files written by R itself; MuData and Zarr; a fork during a change of servers.
+
+## Second check: granulocytes, caps, flags and row order
+
+The code under test was aad57dbc, compared with release 0.5.0 in 22 matches of whole or reduced public pairs, and in 13 atlases. No node was killed or cut off.
+The finds are [monocytes](monocytes_taken_for_granulocytes.md), [the cap](cap_hits_right_myeloid_cells.md) and [the map](dominant_donor_voids_pools.md).
+
+### The plasmablasts of `mibi_breast`
+
+Their matches are probably right, and their transferred label is wrong. The 175 RNA cells, which have MZB1 and JCHAIN, go to one or two protein meta-cells, nearly all to ten cells of one donor.
+These have the markers of plasma cells: CD138 at the 98th percentile, CD31 and CD63 at the 99th or above, pS6 at the 93rd, and no CD20, CD3, CD11c or keratin. The source has no
+plasma label, and calls five of them macrophages, four "other immune" and one DC or monocyte. So all plasmablasts become a confident `Myeloid`. This reading is model-made.
+
+The change from 0.00 is fragile. With seven lineages declared on both sides and the built-in links, release 0.5.0 already has 0.99. Removing the 400 protein neutrophils now gives 0.00.
+
+### Held
+
+- **Row order.** Two permutations of three pairs, each side with 1,500 copies under other labels, gave identical fields and imputed genes. No dataset was large enough to be sampled.
+- **Full panels.** No label of `teaseq` or `mimitou` changes by over 0.2 in its matched, confident or right share. Nor does one of `teaseq` without either CD14 or HLA-DR.
+
+### Seen, without a script
+
+- With five random donors, `teaseq` has 13,346 fold changes instead of 20,650. CD79A has none in naive B cells, and CD8A none in naive CD8 T cells, because a population without expression is NaN.
+- 20% of the RNA myeloid cells of `mibi_breast` are labelled `Neutrophils`, against 3% in 0.5.0, although 86% of the protein neutrophils are left out.
+- The spleen's RNA NK cells fall from 0.67 to 0.43 right, and the RNA myoepithelium of `mibi_dcis` without CD14 from 0.98 to 0.39. Both are of one seed.
+
+### Changed tests
+
+| Test | Judgement |
+|---|---|
+| `privacy/test_profiles.py` | Still weaker: the tables have the flags mocked away, and `test_flags_describe_no_donor` compares only broad deviations, so it misses the map's leak |
+| `privacy/test_atlas.py` | It asserts the NaN pattern, but refills the values before any estimate, so it misses that leak too. The failed atlas after a withdrawal is as strict |
+| `atlas/test_map.py` | Weaker: `all()` became `any()`, so a gene with one value counts, and nothing here bounds the NaN share. Four of ten links may lack a fold change. The printed values are stricter |
+| `atlas/test_fold_changes.py` | The numbers follow the new formula, and the z-scores have their own test. No test requires that a label's exclusive marker keeps a fold change |
+| `datasets/preparation/test_pooling.py` | The bound on a donor's share reads capped values under a donor floor, which is weaker but intended. Two exact tests are new |
+| `method/test_filters.py` | A non-strict expected failure is now strict, and a passing variant declares granulocytes: stricter |
+| `method/cell_reference.py` | It takes `is_doubtful` from the product, so it checks the cap's application but not its choice |
+| `method/test_donor_floor.py`, `test_misleading_calls.py` | As strict; the first runs under both rules |
+
+### Not tried
+
+The refusal of columns on separate processes, above all a filter on the value of all donors but the exempt one; row order in sampled datasets; granulocytes under a donor floor or with a partner of 0.5.0.
