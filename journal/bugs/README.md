@@ -90,6 +90,10 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A filtered table was refused although both files had cell ids](filtered-ids-refused.md)
 - [One whole number made a column of measurements a second key](measurement-taken-for-key.md)
 - [A metadata table's x and y replaced the source's centroids](plot-axes-replace-centroids.md)
+- [The cap on displaced populations hits right myeloid matches (open)](cap-hits-right-myeloid-cells.md)
+- [The genes that a map omits can be those of one donor (open)](map-omissions-name-donor-genes.md)
+- [A panel without a mononuclear marker lost its monocytes as granulocytes](monocytes-taken-for-granulocytes.md)
+- [A suspected dataset with doublets refused both remedies](suspected-dataset-refuses-donors.md)
 
 ## Value scales
 

@@ -1,4 +1,4 @@
-"""The open bugs of journal/finds/values that concern granulocytes, capped scores and the map's NaN values."""
+"""The bugs of journal/finds/values that concern granulocytes, capped scores and the map's NaN values."""
 
 import numpy as np
 import pytest
@@ -11,20 +11,35 @@ from fedmatch.protocol.spec import SIDES
 from tests.method.harness import compute_result
 from tests.method.tissues import BLOOD, TUMOUR, compute_partner_shares, match_tissues
 
+OMITTED_LABELS = ["Neutrophils", "Eosinophils", "basophils", "unlabelled"]
+
 
 def mark_failure(value, reason):
     return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
-@pytest.mark.parametrize("has_cd15", [False, mark_failure(True, "the background of CD15 is called granulocytes")])
+@pytest.mark.parametrize("has_cd15", [False, True])
 def test_monocytes_are_matched_without_a_mononuclear_marker(tissues, has_cd15):
     def reduce_panel(cells):
-        is_omitted = cells.obs["label"].isin(["Neutrophils", "Eosinophils", "basophils", "unlabelled"])
+        is_omitted = cells.obs["label"].isin(OMITTED_LABELS)
         return cells[~is_omitted, ~cells.var_names.isin(["CD14", "HLA-DR", *([] if has_cd15 else ["CD15"])])]
 
     protein = tissues.prepare_tissue("cytof_blood", "protein", BLOOD, reduce_panel)
     run = match_tissues(protein, rna := tissues.prepare_tissue("cytof_blood", "rna", BLOOD))
     assert compute_partner_shares(run, "protein", rna, rna.labels == "Mono")[protein.labels == "Mono"].mean() > 0.8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their CD15 background is evident against CD14")
+def test_pdcs_are_matched_without_hla_dr(tissues):
+    def reduce_panel(cells):
+        return cells[~cells.obs["label"].isin(OMITTED_LABELS), cells.var_names != "HLA-DR"]
+
+    protein = tissues.prepare_tissue("cytof_blood", "protein", BLOOD, reduce_panel)
+    run = match_tissues(protein, tissues.prepare_tissue("cytof_blood", "rna", BLOOD))
+    is_pdc = protein.labels == "pDC"
+    if not is_pdc.any():
+        pytest.fail("the dataset has no label pDC")
+    assert np.mean(compute_result(run, "protein")["pair"][is_pdc] >= 0) > 0.5
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="right myeloid populations count as displaced")

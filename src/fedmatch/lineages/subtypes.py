@@ -48,14 +48,17 @@ def _is_evident(levels: Array, features: list[int], foreign_features: list[int])
 
 
 def find_granulocytes(levels: Array, features: SubtypeFeatures) -> Array:
-    """Return whether each population has the markers of neutrophils or mast cells. `levels` are from 0 to 1."""
-    return _is_evident(levels, features.granulocyte, features.mononuclear)
+    """Return whether each population has the markers of neutrophils or mast cells. `levels` are from 0 to 1.
+
+    Without a mononuclear marker to compare with, the background of a granulocyte marker would be evident.
+    """
+    return _is_evident(levels, features.granulocyte, features.mononuclear) & bool(features.mononuclear)
 
 
 def find_mononuclear_cells(levels: Array, features: SubtypeFeatures) -> Array:
     """Return whether each population may be of monocytes, macrophages or dendritic cells."""
     if not features.mononuclear:
-        return ~find_granulocytes(levels, features)
+        return np.ones(len(levels), bool)
     return _is_evident(levels, features.mononuclear, features.granulocyte)
 
 
