@@ -61,6 +61,7 @@ earlier version therefore takes over a whole import or nothing, and refuses a co
 | 100 to 199 | 100 | Not counted | An earlier version kept outdated labels after its source had moved. Three had too few cells, which the model did not know as a floor |
 | 1000 on | 300, of which 40 began in 0.4.0 or 0.5.0 | 25 | The model did not follow a remedy that the refusal named |
 | 2000 on | 300, of which 20 did | 29 | Repeating a killed and refused correction left its erasure incomplete |
+| 3000 on | 300 | 35 | Three refusals did not say to omit `--add`. The model did not follow two other remedies |
 
-Each failure was fixed. The model has no servers, no restore of an older backup and no concurrent commands. Independent tests
+Each failure was fixed, and its seed passes. The model has no servers, no restore of an older backup and no concurrent commands. Independent tests
 found what it does not generate: batches with equal cell names, exclusions that are stated later, and shared tables.

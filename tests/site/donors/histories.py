@@ -189,8 +189,10 @@ class History:
             return {"--reassign-donors": []}
         if "has the cell names" in message and dataset.sources[0].layout == "row numbers":
             return {f"--unrelated-to={name}": [] for name in re.findall(r"--unrelated-to (\S+)", message)}
-        if "has the cell names" in message and "--reassign-donors" in message and is_correction:
-            return {"--reassign-donors": []}
+        if "has the cell names" in message and "--reassign-donors, without --add" in message and is_correction:
+            return {"--reassign-donors": [], "--add": None}
+        if "with another --min-counts. Either repeat the earlier options" in message:
+            return {"--min-counts": [1]}
         raise AssertionError(f"the refusal names no remedy: {message}")
 
     def _import_source(self, dataset, source, options, is_correction=False):
@@ -222,7 +224,9 @@ class History:
             return
         has_donors = step.has_donors or self._floor > 1
         has_pseudonyms = step.has_pseudonyms and has_donors
-        specimens = [self._create_specimen(self._specimens[0].person if self._specimens else None)]
+        # Without donors, a source must not have a withdrawn id at all.
+        shares_person = self._specimens and (has_donors or self._is_usable(self._specimens[0]))
+        specimens = [self._create_specimen(self._specimens[0].person if shares_person else None)]
         specimens += [self._create_specimen(size=_SPECIMEN_SIZE + index) for index in range(1, 5)]
         specimens.append(self._create_specimen(specimens[1].person, _SPECIMEN_SIZE // 3))
         specimens += [self._create_specimen(has_consent=False)] if step.excludes_refusals else []

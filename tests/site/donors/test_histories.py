@@ -54,6 +54,7 @@ HISTORIES = {
     ),
     "new cohort after a withdrawal": (1, [Create(), Withdraw(), Edit(changes=("drop", "requantify")), ChangeCohort()]),
     "labels after a move": (1, [Create(), Edit(changes=("relocate", "requantify")), Edit(changes=("relabel",))]),
+    "renamed and requantified addition": (3, [Create(), Add(), Edit("rename", ("requantify",), 1), Withdraw()]),
     "sorted labels": (3, [Create(), Edit(changes=("sort", "relabel"))]),
     "swap with a withdrawn person": (3, [Create(), Withdraw(4), Edit("swap", other_index=4)]),
     "killed correction": (3, [Create(), Withdraw(), Kill(90), PARTIAL_MOVE]),

@@ -173,8 +173,8 @@ class CopyReview:
             raise InputError(
                 f"these may be the cells of known persons:{_format_findings(findings)}"
                 "If they are, pass their --cohort, or list the source's ids in --donor-map. If that dataset's ids were "
-                "wrong, prepare it again with the right ones and --reassign-donors. If the names are equal by chance, "
-                f"as row numbers can be, pass {_format_unrelated_options(copies)}"
+                "wrong, prepare it again with the right ones and --reassign-donors, without --add. If the names are "
+                f"equal by chance, as row numbers can be, pass {_format_unrelated_options(copies)}"
             )
 
     def list_returning_indices(self) -> set[int]:
