@@ -86,14 +86,9 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A sample sheet annotated another directory's files of the same name](sheet-of-other-directory.md)
 - [A square Matrix Market file was read transposed](square-matrix-orientation.md)
 - [Corrected logarithms beside their layer needed a stated scale](corrected-logarithms-refused.md)
-- [The rejection of a release named the paths of a damaged dataset](dataset-paths-in-rejections.md)
 - [A filtered table was refused although both files had cell ids](filtered-ids-refused.md)
 - [One whole number made a column of measurements a second key](measurement-taken-for-key.md)
 - [A metadata table's x and y replaced the source's centroids](plot-axes-replace-centroids.md)
-- [The cap on displaced populations hits right myeloid matches (open)](cap-hits-right-myeloid-cells.md)
-- [The genes that a map omits can be those of one donor (open)](map-omissions-name-donor-genes.md)
-- [A panel without a mononuclear marker lost its monocytes as granulocytes](monocytes-taken-for-granulocytes.md)
-- [A suspected dataset with doublets refused both remedies](suspected-dataset-refuses-donors.md)
 
 ## Value scales
 
@@ -144,6 +139,8 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [RNA monocytes were labelled as neutrophils](monocytes-labelled-as-neutrophils.md)
 - [Reordering a file's rows changed transferred labels](row-order-changes-labels.md)
 - [In a sampled dataset, the order of the rows changed the scores](row-order-changes-scores.md)
+- [The cap on displaced populations hits right myeloid matches (open)](cap-hits-right-myeloid-cells.md)
+- [A panel without a mononuclear marker lost its monocytes as granulocytes](monocytes-taken-for-granulocytes.md)
 
 ## Filters
 
@@ -235,6 +232,8 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [The refusal of a column showed that one donor has a value](refusal-reveals-one-donor.md)
 - [A release or a map left after `site remove-run`](release-after-run-removal.md)
 - [The map's missing values named the genes of one donor](flags-name-genes-of-one-donor.md)
+- [The genes that a map omits can be those of one donor (open)](map-omissions-name-donor-genes.md)
+- [The rejection of a release named the paths of a damaged dataset](dataset-paths-in-rejections.md)
 
 ## Withdrawals and persons
 
@@ -337,6 +336,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A withdrawn person's diagnosis stayed in the catalog](withdrawal-keeps-excluding-column.md)
 - [A remote worker kept the cells of a removed version](worker-keeps-removed-version.md)
 - [R's 1e+05 became another person than 100000](donor-id-with-exponent.md)
+- [A suspected dataset with doublets refused both remedies](suspected-dataset-refuses-donors.md)
 
 ## Removals, policies and dataset names
 

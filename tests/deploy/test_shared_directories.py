@@ -89,6 +89,7 @@ def test_copy_of_a_serving_node_cannot_use_its_directories(archive, tmp_path, mo
     config = load_node_config(original := archive.get_node_directory(name))
     shared_directory, copy = original / getattr(config, setting), shutil.copytree(original, tmp_path / "copy")
     write_node_config(copy, replace(config, **{setting: str(shared_directory)}))
+    shutil.rmtree(copy / getattr(config, setting))  # A site would refuse to start because of this former directory.
     _run_node(original, role, lambda _: None)
     with pytest.raises(InputError, match=re.escape(f"already serving {shared_directory}")):
         _run_node(copy, role, lambda _: None)
