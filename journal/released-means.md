@@ -60,7 +60,8 @@ simulated atlas, although only 5% of the values were off. So the map omits singl
 
 With under 40 markers and many donors, this statistic is mostly selection. The highest figures are of populations with a single flag, which says that one marker is off there.
 
-That statistic missed a leak, which [an independent test found](bugs/flags-name-genes-of-one-donor.md). The map now omits more.
+That statistic missed a leak, which [an independent test found](bugs/flags-name-genes-of-one-donor.md). The map now omits more. [A second test](bugs/map-omissions-name-donor-genes.md) showed that
+those omissions named a donor's genes too, so the flags now limit a donor's share of the measured mean.
 
 ## Fold changes
 
@@ -73,10 +74,10 @@ Three secrets. The second figures are the values of a population that are unflag
 
 | Held out | Usable features, 0.5.0 | Now | Such values, 0.5.0 | Now, in unflagged features | Now, in the map |
 |---|---|---|---|---|---|
-| 1,007 genes of `mibi_dcis` | 518 to 530 | 77 to 80 | 1,760 to 1,877 | 0 to 25 | 25 to 68 of 22,000 |
-| 39 markers of `mibi_breast` | 35 to 36 | 13 | 98 to 130 | 0 to 1 | 3 to 5 of 1,500 |
+| 1,007 genes of `mibi_dcis` | 518 to 530 | 86 to 90 | 1,760 to 1,877 | 12 to 30 | 198 to 206 of 27,000 |
+| 39 markers of `mibi_breast` | 35 to 36 | 13 to 14 | 98 to 130 | 1 to 2 | 8 to 14 of 1,750 |
 
-The rest are within a tenth of a high peak or three cells' signal, or rest on a population's two brightest cells. Without a donor floor, 606 of those genes stay usable instead of 686.
+The rest are within a tenth of a high peak or three cells' signal, or rest on a population's two brightest cells or on one donor. Without a donor floor, 606 of those genes stay usable instead of 686.
 
 ## Cost
 

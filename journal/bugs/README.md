@@ -232,7 +232,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [The refusal of a column showed that one donor has a value](refusal-reveals-one-donor.md)
 - [A release or a map left after `site remove-run`](release-after-run-removal.md)
 - [The map's missing values named the genes of one donor](flags-name-genes-of-one-donor.md)
-- [The genes that a map omits can be those of one donor (open)](map-omissions-name-donor-genes.md)
+- [The genes that a map omitted were those of one donor](map-omissions-name-donor-genes.md)
 - [The rejection of a release named the paths of a damaged dataset](dataset-paths-in-rejections.md)
 
 ## Withdrawals and persons
@@ -246,7 +246,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [Deleting a withdrawn donor from the source took the columns out of site reports](deleted-donor-rows-break-reports.md)
 - [Deleting a withdrawn donor's rows ended the successor's releases](deleted-donor-rows-break-successor.md)
 - [Deleting a withdrawn patient's file broke releases and filters](deleted-file-breaks-releases.md)
-- [Exports keep the row numbers from before a deletion (open)](deleted-rows-shift-exported-names.md)
+- [Exports keep the row numbers from before a deletion](deleted-rows-shift-exported-names.md)
 - [`site withdraw` ignored `--donor-column`](donor-column-option-ignored.md)
 - [Two Unicode forms of one id were two donors](donor-unicode-forms.md)
 - [A second edit of the sample sheet hid a corrected swap](edited-sheet-hides-swap.md)

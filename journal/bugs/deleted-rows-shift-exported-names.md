@@ -1,4 +1,4 @@
-# Exports keep the row numbers from before a deletion (open)
+# Exports keep the row numbers from before a deletion
 
 - **Found by** an independent test of exports. Release 0.3.0 has it too.
 - **Symptom.** After a withdrawn donor's rows were deleted from a table without ids, `annotate` on a subset of the edited table
@@ -8,3 +8,4 @@
   exports need the source, and would break joins with copies from before the deletion. Refusing the edited source would end the
   releases again, but leave the exports as they are. The manual now says how to join, and to prepare the edited source again.
 - **Test.** `test_successor_names_its_cells_by_the_row_numbers_after_a_deletion`, an expected failure.
+- **Since then.** `annotate` and the recipe for R [refuse renumbered names](renumbered-cell-names.md) where the names show it.

@@ -14,3 +14,5 @@ A value that one donor distorts cannot be both flagged and indistinguishable fro
 **Test.** `test_omitted_populations_do_not_locate_one_donor`.
 
 **Cost.** The map has fewer values, and fewer markers have a fold change against all other labels.
+
+**Since then.** Omitting the whole feature [named the genes too](map-omissions-name-donor-genes.md), and was replaced.

@@ -1,4 +1,4 @@
-"""The bugs of journal/finds/values that concern granulocytes, capped scores and the map's NaN values."""
+"""Granulocyte calls on small panels, capped scores, and the omitted means of one donor's genes."""
 
 import numpy as np
 import pytest
@@ -12,10 +12,6 @@ from tests.method.harness import compute_result
 from tests.method.tissues import BLOOD, TUMOUR, compute_partner_shares, match_tissues
 
 OMITTED_LABELS = ["Neutrophils", "Eosinophils", "basophils", "unlabelled"]
-
-
-def mark_failure(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
 @pytest.mark.parametrize("has_cd15", [False, True])
@@ -51,7 +47,7 @@ def test_cap_spares_most_myeloid_cells_with_a_myeloid_partner(tissues):
     assert np.mean(scores <= METHOD.max_doubtful_score) < 0.3
 
 
-@pytest.mark.parametrize("is_expressed", [False, mark_failure(True, "a gene that one donor distorts is omitted")])
+@pytest.mark.parametrize("is_expressed", [False, True])
 def test_omitted_means_do_not_name_the_genes_of_one_donor(tissues, tmp_path, is_expressed):
     """With `is_expressed`, the T cells of one of five donors express every second of 40 monocyte genes."""
     features, is_private, path = [], np.arange(40) % 2 == 0, tmp_path / "rna.h5ad"

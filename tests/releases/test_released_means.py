@@ -3,6 +3,7 @@
 from contextlib import nullcontext
 from types import SimpleNamespace
 
+import anndata
 import numpy as np
 import pandas as pd
 import pytest
@@ -78,7 +79,11 @@ def test_tumour_genes_are_not_pooled_into_t_cells(rna_site, shared_data):
     np.testing.assert_array_equal(values, links)
 
 
-def test_no_unflagged_population_mean_is_twice_or_half_the_measured_one(rna_site):
+@pytest.mark.parametrize(
+    "includes_dominated",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a flag would name one donor's genes"))],
+)
+def test_no_unflagged_population_mean_is_twice_or_half_the_measured_one(rna_site, includes_dominated):
     """The measured means are capped like a pool's. Differences up to a tenth of the peak, or of 0.5, are exempt."""
     dataset, features = rna_site.dataset, np.arange(len(rna_site.dataset.feature_names))
     with open_source(rna_site.path, "rna") as source:
@@ -86,14 +91,19 @@ def test_no_unflagged_population_mean_is_twice_or_half_the_measured_one(rna_site
         values = np.vstack([expand_block(block, len(features)) for _, block in blocks])
     metacells = dataset.find_contributing_metacells()
     populations = dataset.metacell_populations[: dataset.shared_metacell_count]
-    groups = (values[np.isin(metacells, np.flatnonzero(populations == index))] for index in np.unique(populations))
-    measured = np.array([np.minimum(group, np.sort(group, axis=0)[-3]).mean(axis=0) for group in groups])
+    masks = [np.isin(metacells, np.flatnonzero(populations == index)) for index in np.unique(populations)]
+    measured = np.array([np.minimum(values[mask], np.sort(values[mask], axis=0)[-3]).mean(axis=0) for mask in masks])
+    donors = anndata.read_h5ad(rna_site.path, backed="r").obs["donor"].to_numpy()
+    donor_sums = (pd.DataFrame(values[mask]).groupby(donors[mask]).sum() for mask in masks)
+    is_dominated = np.array([sums.max() > 0.66 * sums.sum() for sums in donor_sums])
     pooled = rna_site.sender.pool_genes(dataset.feature_names)
     released = pd.DataFrame(pooled.values.T).groupby(populations).mean().to_numpy()
     is_unflagged = ~pooled.is_omitted.T & (np.ptp(released, axis=0) > 0)
     lower, upper = np.minimum(measured, released), np.maximum(measured, released)
     is_distorted = (upper > 2.001 * lower) & (upper - lower > np.maximum(0.1 * released.max(axis=0), 0.5))
     assert is_distorted.any(axis=0).sum() > 500
+    if not includes_dominated:
+        is_distorted &= ~(is_dominated & (released < measured))
     assert is_unflagged.mean() > 0.2
     assert not is_distorted[is_unflagged].any()
     is_usable = ~pooled.is_suppressed & (np.ptp(released, axis=0) > 0)
@@ -124,7 +134,7 @@ def flag_gene(donor_count, released_mean):
 
 @pytest.mark.parametrize(
     ("donor_count", "released_mean", "is_suppressed", "is_omitted"),
-    [(0, 0, False, [0, 1]), (1, 0, True, [0, 1]), (1, 0.05, True, [1, 1]), (5, 0.05, True, [0, 1])],
+    [(0, 0, False, [0, 1]), (1, 0, False, [0, 1]), (1, 0.05, False, [0, 0]), (5, 0.05, True, [0, 1])],
     ids=["nobody", "one donor, withheld", "one donor, released", "all donors"],
 )
 def test_omitted_populations_do_not_locate_one_donor(donor_count, released_mean, is_suppressed, is_omitted):
@@ -132,9 +142,9 @@ def test_omitted_populations_do_not_locate_one_donor(donor_count, released_mean,
     assert (flags.is_suppressed, flags.is_omitted.tolist()) == (is_suppressed, is_omitted)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mean that one donor distorts is flagged")
-def test_status_of_a_gene_does_not_depend_on_one_donor():
-    assert flag_gene(1, 0).is_suppressed == flag_gene(0, 0).is_suppressed
+@pytest.mark.parametrize("released_mean", [0, 0.05])
+def test_flags_of_a_gene_do_not_depend_on_one_donor(released_mean):
+    np.testing.assert_equal(flag_gene(1, released_mean), flag_gene(0, released_mean))
 
 
 def test_map_names_the_features_with_missing_means():

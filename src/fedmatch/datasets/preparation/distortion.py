@@ -1,7 +1,7 @@
 """In which populations the floors distort a feature. Every release of means takes its flags from here.
 
-The flags ignore the local cells and the two largest values of each population. What one donor causes shows only in
-a flag of the whole feature, which names no population. See journal/released-means.md.
+The flags ignore the local cells and the two largest values of each population, and limit a donor's share of its signal
+as the pools do. Otherwise they would name that donor's genes. See journal/released-means.md.
 """
 
 from typing import NamedTuple
@@ -92,18 +92,13 @@ class DistortionCheck:
         group_signals = sum_rows(signals.T)
         min_signal = MIN_CONTRIBUTOR_COUNT * sum_rows(group_signals[None])[0] / max(contributor_count, 1)
         tolerances = np.maximum(RESOLVED_PEAK_SHARE * released.max(), min_signal / self._cell_counts)
-
-        def compare_means(means: Array) -> Array:
-            lower, upper = np.maximum(np.minimum(means, released), 0), np.maximum(means, released)
-            return np.logical_and(upper > _MAX_RATIO * lower, upper - lower > tolerances)
-
-        is_omitted = is_distorted = compare_means(measured) | self._loses_signal(values, group_signals, background)
+        is_withheld = np.zeros(count, bool)
         if self._has_donor_floor:
             floor = np.minimum(measured, background - zero_level)
-            common_means = floor + (measured - floor) * self._measure_common_shares(signals)
+            measured = floor + (measured - floor) * self._measure_common_shares(signals)
             # A population without a valid pool must look the same whether no donor or a few express the feature.
             is_withheld = np.bincount(self._populations, values > np.float32(background)) == 0
-            is_common = (_MAX_RATIO * common_means >= measured) | compare_means(common_means)
-            is_omitted = (is_distorted & is_common) | is_withheld
-            is_omitted |= (is_distorted & ~is_omitted).any()
-        return Flags(bool(is_distorted.any()), is_omitted)
+        lower, upper = np.maximum(np.minimum(measured, released), 0), np.maximum(measured, released)
+        is_distorted = (upper > _MAX_RATIO * lower) & (upper - lower > tolerances)
+        is_distorted |= self._loses_signal(values, group_signals, background)
+        return Flags(bool(is_distorted.any()), is_distorted | is_withheld)
