@@ -80,3 +80,35 @@ The change from 0.00 is fragile. With seven lineages declared on both sides and 
 ### Not tried
 
 The refusal of columns on separate processes, above all a filter on the value of all donors but the exempt one; row order in sampled datasets; granulocytes under a donor floor or with a partner of 0.5.0.
+
+## Third check: limited shares in flags, joins and log1p records
+
+The code under test was ab7f9cb3, in 4 atlases, 5 preparations in one process, and one match and 29 inputs under both it and release 0.5.0. No node was killed or cut off.
+The finds are [the map](flags_name_genes_of_small_lineage.md) and [a renumbered table](renumbered_table_joins_by_prefix.md).
+
+### Held
+
+- **Flags.** One donor's genes among those of B cells or monocytes give r = 0.23 to 0.40 in the NaN values, also at three times the level. There, `is_suppressed` gives 0.51 and 0.55.
+- **Granulocytes.** `cytof_blood` with its neutrophils, but without CD14 and HLA-DR, has the matched and right shares of 0.5.0. No neutrophil's score exceeds 0.5.
+- **Readers.** None of 18 forms of `obsm` ends `site inspect` with an error. Tables with gaps join two files.
+
+### Seen, without a script
+
+- Protein logarithms with `uns["log1p"]` were `log` in 0.5.0, and are `ambiguous` beside NMF factors, a vector of fractions, or neighbourhood proportions with some rows of zeros. The journal names that cost.
+- A table counted from 0 that lacks its first cell and has gaps joins a source counted from 1, shifted by one, as in 0.5.0.
+- With several files, a table with gaps is refused if one file lacks only its last cell. Release 0.5.0 joined it.
+- On the reduced panel, all neutrophils still get the label `Mono` with a label score over 0.5. The share of γδ T cells with a score over 0.5 falls from 0.87 to 0.25.
+- `check_spellings` takes `1e5`, `1e05` and a spreadsheet's `1,2E+05` for other donors than the plain numbers.
+
+### Changed tests
+
+| Test | Judgement |
+|---|---|
+| `releases/test_released_means.py`, distorted means | Weaker, and declared: it exempts means that are too low where one donor has 66% of a population's sum, however low. The former assertion is a strict expected failure, but without `raises`, and nothing bounds the exempt share |
+| `releases/test_released_means.py`, one donor | Stricter: it compares all flags, for two means. In its data, that donor has a sixth of the whole signal, so it cannot see the find |
+| `deploy/test_shared_directories.py` | As strict: it still requires "already serving". No case there keeps the copy's former directory |
+| `results/test_annotate.py` | The test of dropped fields now has only a label that copies `match_label`. That is intended, and a new test covers the refusal |
+
+### Not tried
+
+`annotate` and the import of ids with an exponent were only read. Statuses were not requested through a run.
