@@ -83,7 +83,7 @@ The refusal of columns on separate processes, above all a filter on the value of
 
 ## Third check: limited shares in flags, joins and log1p records
 
-The code under test was ab7f9cb3, in 4 atlases, 5 preparations in one process, and one match and 29 inputs under both it and release 0.5.0. No node was killed or cut off.
+The code under test was ab7f9cb3, in 4 atlases, 2 runs, 5 preparations in one process, and one match and 29 inputs under both it and release 0.5.0. No node was killed or cut off.
 The finds are [the map](flags_name_genes_of_small_lineage.md) and [a renumbered table](renumbered_table_joins_by_prefix.md).
 
 ### Held
@@ -91,6 +91,7 @@ The finds are [the map](flags_name_genes_of_small_lineage.md) and [a renumbered 
 - **Flags.** One donor's genes among those of B cells or monocytes give r = 0.23 to 0.40 in the NaN values, also at three times the level. There, `is_suppressed` gives 0.51 and 0.55.
 - **Granulocytes.** `cytof_blood` with its neutrophils, but without CD14 and HLA-DR, has the matched and right shares of 0.5.0. No neutrophil's score exceeds 0.5.
 - **Readers.** None of 18 forms of `obsm` ends `site inspect` with an error. Tables with gaps join two files.
+- **`annotate`** repeats on an object, a saved file, a subset and two concatenations. An import refuses `1e+05` after `100000`, and accepts it in a new cohort.
 
 ### Seen, without a script
 
@@ -111,4 +112,4 @@ The finds are [the map](flags_name_genes_of_small_lineage.md) and [a renumbered 
 
 ### Not tried
 
-`annotate` and the import of ids with an exponent were only read. Statuses were not requested through a run.
+`annotate` with transferred labels or an atlas; `--donor-map` for an id with an exponent; corrected layers.

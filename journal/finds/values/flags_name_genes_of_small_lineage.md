@@ -8,7 +8,7 @@ flags, but not how well they name the genes, and the fix deleted this disclosure
 **Steps.** Give `teaseq` four donors. The T cells of one express 10 of 20 NK cell genes at the NK cells' level. Complete an atlas and load its map.
 
 **Result.** In two runs, 8 and 9 of the donor's 10 genes are NaN everywhere, and none of the other 10: r = 0.83 and 0.90. The lineage is not named.
-In one process, `is_suppressed` names them at r = 1.00, and at 0.90 with five donors. Release 0.5.0 documents that status for such a donor too, but its map has no NaN.
+In one run with `impute_genes`, all 10 and one other have the status `suppressed`: r = 0.90, against -0.12 without the expression. Release 0.5.0 documents that status for such a donor too, but its map has no NaN.
 
 **Cause.** `DistortionCheck._loses_signal` in `datasets/preparation/distortion.py` flags every population if one donor has over two thirds of the whole signal. It does not limit that donor's share.
 
