@@ -211,4 +211,4 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 
 [The index of bugs](bugs/README.md) lists one file for each: how it was found, its cause, the fix or the failed attempts, and its test.
 [`finds/`](finds/) holds the scripts of independent tests, which exit with 1 if they show their bug. Each area's `LEADS.md` says what
-held and what is untried.
+held and what is untried. [Open leads](open-leads.md) lists what the fixes of 0.6.0 left unmeasured or untested.
