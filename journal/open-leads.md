@@ -30,8 +30,6 @@ list it. The `LEADS.md` files in [`finds/`](finds/) have the leads of the indepe
 
 ## Servers
 
-- While a site and a server are both absent, a colleague's status of that site's runs exits with 3, which the table of
-  `docs/replication.md` may not reflect.
 - A site that is retired while its catalog is marked as outdated appears to hide its reports for good.
 - A server that keeps restarting takes its runs back each time.
 - Filters other than an exact name list up to 10,000 runs in the client.
@@ -40,6 +38,7 @@ list it. The `LEADS.md` files in [`finds/`](finds/) have the leads of the indepe
 
 ## Storage
 
+- Retention and an atlas's summary read the site's name from `certificate.pem`, and so probably fail while that file is invalid.
 - A researcher's `run remove` fails on a full data disk. The steward's works.
 - A site that is installed again, and reaches no server before its first `site prepare`, can create a second secret.
 - The fallback of `read_checkpoint`, the creation of `removed-runs/` and the skipped `rmdir` on a frozen mirror have no test.

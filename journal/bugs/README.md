@@ -89,6 +89,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A filtered table was refused although both files had cell ids](filtered-ids-refused.md)
 - [One whole number made a column of measurements a second key](measurement-taken-for-key.md)
 - [A metadata table's x and y replaced the source's centroids](plot-axes-replace-centroids.md)
+- [A renumbered metadata table was joined if one file's name began another's](metadata-file-name-prefix.md)
 
 ## Value scales
 
@@ -645,6 +646,7 @@ Each file has one bug: how it was found, its cause, the fix or the failed attemp
 - [A site on a slow link never caught up](slow-link-times-out.md)
 - [A researcher's text could control the steward's terminal](unescaped-names-reach-steward.md)
 - [A worker whose restart failed kept a withdrawn donor](worker-survives-failed-restart.md)
+- [An invalid certificate file kept a site from starting workers](invalid-certificate-stops-workers.md)
 
 ## Tests and benchmarks
 

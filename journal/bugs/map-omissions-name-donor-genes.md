@@ -15,3 +15,5 @@
   `test_no_unflagged_population_mean_is_twice_or_half_the_measured_one` exempts those values, and its former assertion is an
   expected failure.
 - **Not fixed.** In that run, 4 of the donor's 30 genes were still NaN everywhere and 1 in its lineage, against none of 30 others.
+  [A further test](../finds/values/flags_name_genes_of_small_lineage.md) reached r = 0.9 with genes of which the donor has over two
+  thirds of the whole signal. 0.5.0 gave those the same status. `tests/method/test_dominant_donor_flags.py` is an expected failure.

@@ -9,12 +9,8 @@ from fedmatch.errors import InputError
 from tests.datasets.sources.reading import open_files
 from tests.datasets.sources.writing import CELL_COUNT, MARKERS, draw_intensities, write_table
 
-PREFIX_FAILURE = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the cells of tonsil_2 count as ids of tonsil"
-)
 
-
-@pytest.mark.parametrize("other_name", ["spleen", pytest.param("tonsil_2", marks=PREFIX_FAILURE)])
+@pytest.mark.parametrize("other_name", ["spleen", "tonsil_2"])
 def test_renumbered_ids_of_one_file_are_refused(tmp_path, other_name):
     ids = pd.DataFrame({"CellID": np.arange(CELL_COUNT) + 1})
     row_counts = {"tonsil": CELL_COUNT - 5, other_name: CELL_COUNT}

@@ -204,3 +204,10 @@ def test_failed_stat_counts_as_a_change():
     assert [detector.poll_paths(), detector.poll_paths()] == [True, False]
     path.stat = fail_stat
     assert detector.poll_paths()
+
+
+def test_worker_starts_while_the_certificate_file_is_invalid(sites):
+    assert sites.deliver_release("labels", "label") is None
+    sites.call(sites.rna.stop_idle_workers())
+    (sites.rna.layout.directory / "certificate.pem").write_text("")
+    assert sites.deliver_release("labels", "gaps") is None

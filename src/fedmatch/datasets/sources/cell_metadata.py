@@ -150,7 +150,7 @@ class CellMetadata:
             return False
         names = self._cell_names.values.filter(self._key.rows.is_valid())
         ids = pc.utf8_slice_codeunits(names.filter(pc.starts_with(names, prefix)), len(prefix))
-        return not are_row_numbers(ids)
+        return not are_row_numbers(ids.filter(pc.ascii_is_decimal(ids)))  # Another file's name can have this prefix.
 
     def check_names(self) -> None:
         """Raise InputError unless the table has some name of the source, and no positional one can differ."""

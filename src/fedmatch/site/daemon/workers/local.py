@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from typing import NamedTuple
 
-from fedmatch.pki.signatures import read_identity
+from fedmatch.pki.credentials import load_credentials
 from fedmatch.site.daemon.workers.channel import Channel, open_socket_channel
 from fedmatch.site.daemon.workers.messages import WorkerToSite
 from fedmatch.site.storage.layout import SiteLayout
@@ -31,7 +31,7 @@ class LocalWorker(NamedTuple):
 
 async def start_local_worker(layout: SiteLayout, thread_count: int, added_niceness: int = 0) -> LocalWorker:
     """The kernel kills the process when the site ends."""
-    site = (await asyncio.to_thread(read_identity, layout.directory)).name
+    site = (await asyncio.to_thread(load_credentials, layout.directory)).identity.name
     arguments = map(str, (site, thread_count, layout.directory, *layout.dataset_roots))
     command = [sys.executable, "-P", "-m", "fedmatch.site.daemon.workers", *arguments]
     own_socket, worker_socket = socket.socketpair()
